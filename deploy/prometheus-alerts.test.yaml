@@ -61,3 +61,30 @@ tests:
         exp_samples:
           - {labels: '{alertname="ShuntCatalogHasNoLeader"}', value: 1}
           - {labels: '{alertname="ShuntCatalogMajorityAtRisk"}', value: 1}
+
+  - name: An under-replicated group raises an alert only without a repair
+    interval: 1m
+    input_series:
+      - {series: shunt_under_replicated_groups, values: 1x80}
+      - {series: shunt_changing_groups, values: 1x40 0x40}
+    promql_expr_test:
+      - {eval_time: 39m, expr: *firing}
+      - {eval_time: 75m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntGroupsUnderReplicated"}', value: 1}]}
+
+  - name: A copy raises an alert once its progress stops
+    interval: 1m
+    input_series:
+      - {series: 'shunt_storage_copying_groups{node="intake-0"}', values: 1x60}
+      - {series: 'shunt_storage_copy_remaining_rows{node="intake-0"}', values: 1000-10x30 700x30}
+    promql_expr_test:
+      - {eval_time: 30m, expr: *firing}
+      - {eval_time: 59m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntCopyStalled"}', value: 1}]}
+
+  - name: Groups that depend on one zone raise an alert after an hour
+    interval: 1m
+    input_series:
+      - {series: shunt_rack_dependent_groups, values: 0x70}
+      - {series: shunt_zone_dependent_groups, values: 2x70}
+    promql_expr_test:
+      - {eval_time: 50m, expr: *firing}
+      - {eval_time: 65m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntGroupsNotSpread"}', value: 1}]}

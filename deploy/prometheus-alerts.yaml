@@ -105,6 +105,27 @@ groups:
         annotations:
           summary: "The decision log of {{ $labels.node }} may have lost records, because its disk failed a sync."
 
+      - alert: ShuntGroupsUnderReplicated
+        expr: max(shunt_under_replicated_groups) > 0 and max(shunt_changing_groups) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replica groups lack a member, and none is being repaired. See placement.md."
+
+      - alert: ShuntCopyStalled
+        expr: shunt_storage_copying_groups > 0 and changes(shunt_storage_copy_remaining_rows[10m]) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The copy to {{ $labels.node }} makes no progress. Check its free space, and run shunt status."
+
+      - alert: ShuntGroupsNotSpread
+        expr: max(shunt_rack_dependent_groups) > 0 or max(shunt_zone_dependent_groups) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "One rack or zone could break the quorum of {{ $value }} replica groups. Add nodes, and run shunt cluster rebalance."
+
       - alert: ShuntScanDiskDamaged
         expr: shunt_storage_corruptions_total > 0
         labels: {severity: ticket}

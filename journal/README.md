@@ -83,6 +83,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Transport: event loop, dead connections and TLS](decisions/transport.md)
 - [Doubtful scans match, and doubtful items are refused](decisions/doubtful-items-and-scans.md)
 - [Each rule version has a matching version](decisions/pinned-matching-version.md)
+- [Automatic repair, and the layout for zones](decisions/automatic-repair.md)
 - [Pinning a rule version](decisions/version-pin.md)
 - [Rebasing a running query onto a newer version](decisions/version-rebase.md)
 - [Names and codes as people write them](decisions/wider-matching.md)

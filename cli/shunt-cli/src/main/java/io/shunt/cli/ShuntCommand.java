@@ -10,6 +10,7 @@ import io.shunt.cli.cluster.CatalogCommand;
 import io.shunt.cli.cluster.ClusterCommand;
 import io.shunt.cli.cluster.NodeCommand;
 import io.shunt.cli.cluster.ScorersCommand;
+import io.shunt.cli.cluster.StationCommand;
 import io.shunt.cli.cluster.TokenCommand;
 import io.shunt.cli.demo.DemoCommand;
 import io.shunt.cli.query.GatewayCommand;
@@ -56,6 +57,7 @@ public final class ShuntCommand {
             RecallCommand.class,
             GatewayCommand.class,
             NodeCommand.class,
+            StationCommand.class,
             TokenCommand.class,
             ScorersCommand.class,
             CatalogCommand.class,

@@ -2,6 +2,7 @@ package io.shunt.client;
 
 import io.shunt.api.ClusterStatus;
 import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.UpgradeProgress;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
@@ -9,6 +10,10 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.SetDecommissioning;
+import io.shunt.protocol.wire.SetStationClosed;
 import io.shunt.protocol.wire.StatusRequest;
 import java.time.Duration;
 import java.util.Collections;
@@ -49,10 +54,69 @@ public final class ClusterAdmin {
             Map<String, String> valueByKey, boolean allowsDataLoss, Duration timeout) {
         ChangeSettings.Builder change = ChangeSettings.newBuilder().setAllowDataLoss(allowsDataLoss);
         valueByKey.forEach((key, value) -> change.addValuesBuilder().setKey(key).setValue(value));
-        return CallFutures.mapResult(
+        return changeTopology(CatalogRequest.newBuilder().setChangeSettings(change), timeout);
+    }
+
+    /**
+     * Starts to move an intake node's replicas to other nodes, or removes any other node at once, and returns the topology
+     * epoch. The node leaves {@link ClusterStatus#healthByNodeId} when the move ends. For an intake node, it is safe to repeat.
+     */
+    public CompletableFuture<Long> decommissionNode(String nodeId, Duration timeout) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        return CallFutures.composeResult(
                 wire.callCatalog(
-                        CatalogRequest.newBuilder().setChangeSettings(change).build(), timeout),
-                CatalogResponse::getEpoch);
+                        CatalogRequest.newBuilder().setGetTopology(true).build(), timeout),
+                response -> startDecommission(new Topology(response.getTopology()), nodeId, deadline));
+    }
+
+    private CompletableFuture<Long> startDecommission(Topology topology, String nodeId, Deadline deadline) {
+        Member member = topology.findMember(nodeId);
+        if (member == null && topology.findGroup(nodeId) != null) {
+            return CompletableFuture.completedFuture(topology.getEpoch());
+        }
+        CatalogRequest.Builder request = CatalogRequest.newBuilder().setBaseEpoch(topology.getEpoch());
+        if (member != null && member.getRole() == NodeRole.INTAKE) {
+            request.setSetDecommissioning(
+                    SetDecommissioning.newBuilder().setNodeId(nodeId).setDecommissioning(true));
+        } else {
+            request.setRemoveMember(nodeId);
+        }
+        return CallFutures.mapResult(wire.submitCatalogCall(request.build(), deadline), CatalogResponse::getEpoch);
+    }
+
+    /** Keeps an intake node whose decommission has not ended, and returns the topology epoch. */
+    public CompletableFuture<Long> cancelDecommission(String nodeId, Duration timeout) {
+        return changeTopology(
+                CatalogRequest.newBuilder()
+                        .setSetDecommissioning(SetDecommissioning.newBuilder().setNodeId(nodeId)),
+                timeout);
+    }
+
+    /** Makes new scans of {@code station} fail with {@code INVALID_ARGUMENT}, and returns the topology epoch. */
+    public CompletableFuture<Long> closeStation(String station, Duration timeout) {
+        return changeTopology(
+                CatalogRequest.newBuilder()
+                        .setSetStationClosed(SetStationClosed.newBuilder()
+                                .setStation(station)
+                                .setClosed(true)),
+                timeout);
+    }
+
+    /** Undoes {@link #closeStation}, and returns the topology epoch. */
+    public CompletableFuture<Long> openStation(String station, Duration timeout) {
+        return changeTopology(
+                CatalogRequest.newBuilder()
+                        .setSetStationClosed(SetStationClosed.newBuilder().setStation(station)),
+                timeout);
+    }
+
+    /** Starts to even out the replicas, and returns the topology epoch. {@link ClusterStatus#rebalancing} is true until that ends. */
+    public CompletableFuture<Long> startRebalance(Duration timeout) {
+        return changeTopology(CatalogRequest.newBuilder().setStartRebalance(true), timeout);
+    }
+
+    private CompletableFuture<Long> changeTopology(CatalogRequest.Builder request, Duration timeout) {
+        return CallFutures.mapResult(wire.callCatalog(request.build(), timeout), CatalogResponse::getEpoch);
     }
 
     /**
@@ -96,6 +160,8 @@ public final class ClusterAdmin {
                 status.getUpgradeNotice(),
                 status.getRuleVersion(),
                 status.getCatalogLeader(),
+                status.getUnderReplicatedGroups(),
+                status.getRebalancing(),
                 Collections.unmodifiableMap(healthByNodeId));
     }
 }

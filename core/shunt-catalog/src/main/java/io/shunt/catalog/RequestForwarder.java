@@ -275,7 +275,9 @@ final class RequestForwarder {
         }
 
         void acknowledgeWrite(CatalogResponse response) {
-            if (CatalogCodec.changesTokens(request)) {
+            // Under its lease, a coordinator accepts tokens and stations without a pin.
+            if (CatalogCodec.changesTokens(request)
+                    || request.getSetStationClosed().getClosed()) {
                 recordProgress();
                 step = loop.schedule(TokenLease.EXPIRY_WAIT_NANOS, () -> finish(response));
             } else {

@@ -1,6 +1,7 @@
 package io.shunt.catalog;
 
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.protocol.GroupChanges;
@@ -57,6 +58,11 @@ public final class TopologyChanges {
             case REMOVE_MEMBER -> changes.removeMember(request.getRemoveMember());
             case REPLACE_MEMBER -> changes.replaceMember(request.getReplaceMember());
             case RECONFIGURE_GROUP -> GroupChanges.startChange(changes.topology, request.getReconfigureGroup());
+            case SET_DECOMMISSIONING ->
+                PlacementChanges.setDecommissioning(changes.topology, request.getSetDecommissioning());
+            case SET_STATION_CLOSED ->
+                PlacementChanges.setStationClosed(changes.topology, request.getSetStationClosed());
+            case START_REBALANCE -> changes.topology.setRebalancing(true);
             case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
@@ -82,6 +88,11 @@ public final class TopologyChanges {
                 List.of(formatMemberSubject(request.getReplaceMember().getId()));
             case RECONFIGURE_GROUP ->
                 List.of("group " + request.getReconfigureGroup().getGroupId());
+            case SET_DECOMMISSIONING ->
+                List.of(formatMemberSubject(request.getSetDecommissioning().getNodeId()));
+            case SET_STATION_CLOSED ->
+                List.of("station " + request.getSetStationClosed().getStation());
+            case START_REBALANCE -> List.of();
             case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
             case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
             case CHANGE_SETTINGS ->
@@ -137,9 +148,12 @@ public final class TopologyChanges {
                 "role=%s cannot be added",
                 role);
         topology.addMembers(resolveZone(member));
+        int previousGroupCount = topology.getGroupsCount();
         placeNewStations(topology);
         // Any other station without a group has lost it with an earlier catalog, and may have scans.
+        // The station of a decommissioned node with this id has kept its group.
         topology.getGroupsList().stream()
+                .skip(previousGroupCount)
                 .filter(group -> group.getStationsList().equals(List.of(member.getId())))
                 .forEach(group -> topology.addEmptyGroupIds(group.getId()));
     }
@@ -150,7 +164,7 @@ public final class TopologyChanges {
      */
     public static void placeNewStations(ClusterState.Builder topology) {
         Topology current = new Topology(topology.build());
-        Map<Boolean, List<Member>> stationsByHasGroup = current.getMembers(NodeRole.INTAKE).stream()
+        Map<Boolean, List<Member>> stationsByHasGroup = current.listRemainingIntakeNodes().stream()
                 .collect(Collectors.partitioningBy(station -> current.findGroup(station.getId()) != null));
         List<Member> stations = new ArrayList<>(stationsByHasGroup.getOrDefault(true, List.of()));
         for (Member station : stationsByHasGroup.getOrDefault(false, List.of())) {
@@ -192,7 +206,11 @@ public final class TopologyChanges {
                     nodeId);
             return;
         }
-        check(isStateless(role), "id='%s' has role=%s and holds data; it can only be replaced", nodeId, role);
+        check(
+                isStateless(role),
+                "id='%s' has role=%s and holds data; it can only be replaced or decommissioned",
+                nodeId,
+                role);
         boolean takesWork = !topology.getMembers(index).getDraining();
         topology.removeMembers(index);
         boolean isCoordinator = role == NodeRole.COORDINATOR;

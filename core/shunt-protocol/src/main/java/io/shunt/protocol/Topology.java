@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,14 @@ public final class Topology {
 
     private final ClusterState state;
     private final List<Member> loops;
+    private final Set<String> closedStations;
     private final Map<String, Member> memberById = new HashMap<>();
     private final Map<String, ReplicaGroup> groupByStation = new HashMap<>();
     private final Map<ByteString, TokenGrant> grantByTokenHash = new HashMap<>();
 
     public Topology(ClusterState state) {
         this.state = state;
+        closedStations = Set.copyOf(state.getClosedStationsList());
         loops = LoopIds.listLoops(state.getMembersList());
         loops.forEach(member -> memberById.put(member.getId(), member));
         for (ReplicaGroup group : state.getGroupsList()) {
@@ -86,6 +89,21 @@ public final class Topology {
 
     public @Nullable ReplicaGroup findGroup(String station) {
         return groupByStation.get(station);
+    }
+
+    public boolean isStationClosed(String station) {
+        return closedStations.contains(station);
+    }
+
+    public boolean isDecommissioning(String nodeId) {
+        return state.getDecommissioningNodeIdsList().contains(nodeId);
+    }
+
+    /** Returns the intake nodes that are not being decommissioned. */
+    public List<Member> listRemainingIntakeNodes() {
+        return getMembers(NodeRole.INTAKE).stream()
+                .filter(node -> !isDecommissioning(node.getId()))
+                .toList();
     }
 
     /** Returns whether a read quorum of the group has ever been ready. */

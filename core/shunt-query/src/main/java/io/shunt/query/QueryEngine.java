@@ -144,6 +144,7 @@ public final class QueryEngine implements Component {
     public void onTopology(Topology topology) {
         if (topology.getEpoch() > topologyEpoch) {
             topologyEpoch = topology.getEpoch();
+            pins.onTopology(topology);
             var layout = new ShardLayout(
                     topology, config.groupsPerShard, config.joinWorkersPerShard, config.shardsPerWorker);
             health.setLayout(layout);

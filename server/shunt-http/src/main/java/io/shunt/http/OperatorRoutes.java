@@ -13,7 +13,9 @@ import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetDraining;
+import io.shunt.protocol.wire.SetStationClosed;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** Changes to the cluster's members, settings and tokens. The catalog validates them. */
 final class OperatorRoutes {
@@ -56,6 +59,21 @@ final class OperatorRoutes {
                         OperatorRoutes::changeSettings,
                         BASE_EPOCH,
                         ALLOW_DATA_LOSS),
+                Route.createPost("/v1/nodes/decommission", TokenRole.OPERATOR, OperatorRoutes::decommissionNode),
+                createChangeRoute(
+                        "/v1/nodes/cancel-decommission",
+                        (request, input) -> request.setSetDecommissioning(
+                                SetDecommissioning.newBuilder().setNodeId(readOnlyField(input, "id")))),
+                createChangeRoute(
+                        "/v1/stations/close",
+                        (request, input) ->
+                                request.setSetStationClosed(readStation(input).setClosed(true))),
+                createChangeRoute(
+                        "/v1/stations/open", (request, input) -> request.setSetStationClosed(readStation(input))),
+                createChangeRoute("/v1/cluster/rebalance", (request, input) -> {
+                    readEmptyObject(input);
+                    return request.setStartRebalance(true);
+                }),
                 Route.createPost("/v1/cluster/finalize-upgrade", TokenRole.OPERATOR, OperatorRoutes::finalizeUpgrade),
                 Route.createPost("/v1/tokens/create", TokenRole.OPERATOR, OperatorRoutes::createToken, BASE_EPOCH),
                 createChangeRoute(
@@ -113,14 +131,28 @@ final class OperatorRoutes {
 
     private static CompletableFuture<Reply> finalizeUpgrade(Exchange exchange) {
         exchange.readBody(input -> {
-            input.beginObject();
-            if (input.nextField() != null) {
-                throw input.createUnknownFieldError();
-            }
+            readEmptyObject(input);
             return input;
         });
         return exchange.call(client -> client.getAdmin().finalizeUpgrade(TIMEOUT))
                 .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("cluster_version", version)));
+    }
+
+    private static void readEmptyObject(JsonInput input) {
+        input.beginObject();
+        if (input.nextField() != null) {
+            throw input.createUnknownFieldError();
+        }
+    }
+
+    private static CompletableFuture<Reply> decommissionNode(Exchange exchange) {
+        String nodeId = exchange.readBody(input -> readOnlyField(input, "id"));
+        return exchange.call(client -> client.getAdmin().decommissionNode(nodeId, TIMEOUT))
+                .thenApply(epoch -> Reply.ofObject(json -> json.writeNumberProperty("epoch", epoch)));
+    }
+
+    private static SetStationClosed.Builder readStation(JsonInput input) {
+        return SetStationClosed.newBuilder().setStation(readOnlyField(input, "station"));
     }
 
     private static ChangeSettings.Builder readSettings(JsonInput input) {
@@ -142,6 +174,11 @@ final class OperatorRoutes {
                             json.writeNumberProperty("epoch", topology.getEpoch());
                             ClusterSetting.formatValues(topology)
                                     .forEach((key, value) -> json.writeName(key).writeRawValue(value));
+                            JsonOutput.writeArray(
+                                    json,
+                                    "closed_stations",
+                                    topology.getClosedStationsList(),
+                                    JsonGenerator::writeString);
                             JsonOutput.writeArray(json, "tokens", topology.getTokensList(), AdminJson::writeMessage);
                             JsonOutput.writeArray(json, "groups", topology.getGroupsList(), AdminJson::writeMessage);
                         },

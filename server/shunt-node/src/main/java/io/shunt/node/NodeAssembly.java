@@ -8,6 +8,9 @@ import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.pin.IntakePinner;
 import io.shunt.catalog.placement.GroupAdoption;
 import io.shunt.catalog.placement.GroupRegistration;
+import io.shunt.catalog.placement.IntakeProber;
+import io.shunt.catalog.placement.PlacementController;
+import io.shunt.catalog.placement.ProbeResponder;
 import io.shunt.catalog.scorer.ScorerAdoption;
 import io.shunt.catalog.scorer.ScorerRegistration;
 import io.shunt.catalog.witness.CatalogWitness;
@@ -130,6 +133,7 @@ public final class NodeAssembly implements Component {
                 resources.createExecutor("catalog-compile"),
                 this::onTopology);
         add(new GroupAdoption(context, log, replica::canPropose));
+        add(new PlacementController(context, log, replica::canPropose, resources.createExecutor("placement")));
         add(new ProgressWitness(context.loop(), resources.openDisk(), resources.createExecutor("scan-write")));
         add(new ScorerAdoption(log, replica::canPropose));
         drainAction = add(replica)::drain;
@@ -139,6 +143,9 @@ public final class NodeAssembly implements Component {
     private void assembleCoordinator() throws IOException {
         var catalog = add(new CatalogClient(context, this::onTopology));
         var writer = add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+        if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
+            add(new IntakeProber(context));
+        }
         var admin = add(new CoordinatorAdmin(
                 context, this::getUnreadyReason, resources.createExecutor("admin"), shared.admins()));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
@@ -170,6 +177,7 @@ public final class NodeAssembly implements Component {
         var replica = add(new ScanReplica(
                 context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
+        add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::isGroupReady));
         Worker worker = assembleWorker(
                 member,
                 new FilteredScanSource(

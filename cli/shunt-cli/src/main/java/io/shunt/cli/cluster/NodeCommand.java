@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "node",
         description = "Runs one node, or changes the members of a running cluster.",
-        subcommands = NodeStatusCommand.class)
+        subcommands = {NodeStatusCommand.class, DecommissionCommand.class})
 public final class NodeCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -219,7 +219,7 @@ public final class NodeCommand {
         }
     }
 
-    private static @Nullable Member findMember(ConnectionOptions connection, String nodeId) throws IOException {
+    static @Nullable Member findMember(ConnectionOptions connection, String nodeId) throws IOException {
         try (ShuntClient client = connection.createClient()) {
             CatalogRequest request =
                     CatalogRequest.newBuilder().setGetTopology(true).build();

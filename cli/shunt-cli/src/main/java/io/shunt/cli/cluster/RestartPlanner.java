@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import io.shunt.client.ReplacementCheck;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
@@ -51,7 +52,13 @@ final class RestartPlanner {
             addQuorum(
                     "the quorum of replica group " + group.getId(),
                     listNodes(node -> group.getReplicasList().contains(node.getId())),
-                    Math.max(group.getWriteQuorum(), group.getReadQuorum()));
+                    group.getWriteQuorum());
+            // A joining member's node is ready, but does not answer sweeps of older rows.
+            List<String> completeIds = GroupChanges.listCompleteMembers(group);
+            addQuorum(
+                    "the quorum of replica group " + group.getId(),
+                    listNodes(node -> completeIds.contains(node.getId())),
+                    group.getReadQuorum());
         }
         addPool("coordinator", Set.of(NodeRole.COORDINATOR), maxShare);
         addPool("intake node", Set.of(NodeRole.INTAKE), maxShare);

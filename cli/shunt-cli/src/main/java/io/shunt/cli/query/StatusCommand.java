@@ -8,6 +8,7 @@ import io.shunt.http.AdminJson;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
@@ -94,6 +95,7 @@ public final class StatusCommand implements Callable<Integer> {
                 countByHealth.entrySet().stream()
                         .map(count -> count.getValue() + " " + formatConstant(count.getKey()))
                         .collect(Collectors.joining(", ")));
+        summary.addRow("Replica groups:", formatGroupCounts(status));
         summary.addRow(
                 "Repair:",
                 "replicas recovering: %d; rows repaired: %d"
@@ -131,6 +133,25 @@ public final class StatusCommand implements Callable<Integer> {
                     describeProblems(node, status));
         }
         return summary.format() + (listedNodes.isEmpty() ? "" : "\n" + table.format());
+    }
+
+    public static String formatGroupCounts(FleetStatus status) {
+        List<String> parts = new ArrayList<>(List.of(status.getUnderReplicatedGroups() + " under-replicated"));
+        if (status.getChangingGroups() > 0) {
+            parts.add("%d copying (about %d rows left)"
+                    .formatted(
+                            status.getChangingGroups(),
+                            status.getNodesList().stream()
+                                    .mapToLong(NodeStatus::getCopyRemainingRowCount)
+                                    .sum()));
+        }
+        if (status.getRackDependentGroups() > 0) {
+            parts.add(status.getRackDependentGroups() + " dependent on one rack");
+        }
+        if (status.getZoneDependentGroups() > 0) {
+            parts.add(status.getZoneDependentGroups() + " dependent on one zone");
+        }
+        return String.join(", ", parts);
     }
 
     private static String formatBuilds(List<NodeStatus> nodes) {
@@ -176,6 +197,14 @@ public final class StatusCommand implements Callable<Integer> {
         if (node.getRecoveringGroupCount() > 0) {
             problems.add("groups recovering: %d, rows repaired: %d"
                     .formatted(node.getRecoveringGroupCount(), node.getRepairedRowCount()));
+        }
+        if (node.getCopyRemainingRowCount() > 0) {
+            problems.add("rows left to copy: " + node.getCopyRemainingRowCount());
+        }
+        if (node.getDecommissioning()) {
+            problems.add("decommissioning, replicas left: " + node.getReplicaCount());
+        } else if (node.getRole() == NodeRole.INTAKE && node.getReplicaCount() == 0) {
+            problems.add("has no replicas");
         }
         return String.join("; ", problems);
     }

@@ -18,6 +18,7 @@ import io.shunt.node.config.ClusterSpec;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.net.Socket;
@@ -450,6 +451,30 @@ class HttpContractIT {
                 .contains("belt");
         api.post("/v1/tokens/revoke", "{\"name\": \"belt\"}").assertSuccess();
         controller.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
+    }
+
+    @Test
+    void closesAStationAndRebalances() {
+        String station = "{\"station\": \"intake-0\"}";
+        api.post("/v1/stations/close", station).assertSuccess();
+        assertThat(api.get("/v1/topology").assertSuccess().get("closed_stations"))
+                .hasSize(1);
+        api.post("/v1/stations/open", station).assertSuccess();
+        assertThat(api.get("/v1/topology").assertSuccess().get("closed_stations"))
+                .isEmpty();
+
+        api.post("/v1/cluster/rebalance", "{}").assertSuccess();
+        api.post("/v1/nodes/cancel-decommission", "{\"id\": \"intake-0\"}").assertSuccess();
+        api.post("/v1/nodes/decommission", "{\"id\": \"absent\"}").assertError(400, "INVALID_ARGUMENT");
+        api.post("/v1/stations/close", "{\"station\": \"absent\"}").assertError(400, "INVALID_ARGUMENT");
+        // Other cases compare topology epochs, and the end of the rebalance takes one.
+        TestCluster.waitUntilAsserted(() -> assertThat(WireClient.of(CLUSTER.getClient())
+                        .callCatalog(
+                                CatalogRequest.newBuilder().setGetTopology(true).build(), TestCluster.TIMEOUT)
+                        .join()
+                        .getTopology()
+                        .getRebalancing())
+                .isFalse());
     }
 
     @Test

@@ -276,8 +276,11 @@ public final class Backups {
      */
     private static boolean retiresStations(ClusterState current, ClusterState backup) {
         Topology configured = new Topology(current);
+        Topology stored = new Topology(backup);
         List<ReplicaGroup> incompleteGroups = backup.getGroupsList().stream()
-                .filter(group -> group.getStationsList().stream().anyMatch(id -> configured.findMember(id) == null))
+                .filter(group -> group.getStationsList().stream()
+                        .anyMatch(id -> configured.findMember(id) == null
+                                && (stored.findMember(id) != null || configured.findGroup(id) == null)))
                 .toList();
         CatalogLineage lineage = current.getLineage();
         if (incompleteGroups.isEmpty() || lineage.getHighestEpoch() > 0 || lineage.getAwaitsRestore()) {
@@ -311,5 +314,14 @@ public final class Backups {
             topology.addAllMembers(missingNodes).clearGroups().addAllGroups(groups);
         }
         TopologyChanges.placeNewStations(topology);
+        Topology restored = new Topology(topology.build());
+        backup.getClosedStationsList().stream()
+                .filter(station -> restored.findGroup(station) != null && !restored.isStationClosed(station))
+                .forEach(topology::addClosedStations);
+        backup.getGroupsList().stream()
+                .filter(topology.getGroupsList()::contains)
+                .map(ReplicaGroup::getId)
+                .filter(backup.getShrunkGroupIdsList()::contains)
+                .forEach(topology::addShrunkGroupIds);
     }
 }

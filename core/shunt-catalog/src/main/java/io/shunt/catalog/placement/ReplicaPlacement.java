@@ -21,8 +21,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Assigns stations to replica groups that span as many racks as exist. */
+/** Assigns stations to replica groups that span as many zones and racks as exist. */
 public final class ReplicaPlacement {
     private final List<Member> intakeNodes;
     private final List<ReplicaGroup> groups = new ArrayList<>();
@@ -47,22 +48,40 @@ public final class ReplicaPlacement {
 
     /**
      * Returns {@code groups} followed by groups for the intake nodes that have none. These take the quorums of the last
-     * group, unless that group has every node that existed, in which case the default applies.
+     * group if those are not the default, and enough nodes exist.
      */
     public static List<ReplicaGroup> addGroups(List<Member> members, List<ReplicaGroup> groups) {
         ReplicaPlacement placement = new ReplicaPlacement(members);
         groups.forEach(placement::addGroup);
-        Quorums quorums = Quorums.getDefault(placement.intakeNodes.size());
+        Quorums quorums = Quorums.getDefault(placement.intakeNodes);
         if (!groups.isEmpty()) {
-            ReplicaGroup last = groups.getLast();
-            Quorums previous = new Quorums(last.getReplicasCount(), last.getWriteQuorum(), last.getReadQuorum());
-            if (!previous.equals(Quorums.getDefault(placement.assignedStations.size()))) {
+            Quorums previous = Quorums.fromGroup(groups.getLast());
+            int previousNodeCount = (int)
+                    placement.intakeNodes.stream().filter(placement::isAssigned).count();
+            if (!previous.equals(Quorums.getDefault(previousNodeCount))
+                    && previous.replicaCount() <= placement.intakeNodes.size()) {
                 quorums = previous.confirmsSingleCopy()
                         ? new Quorums(previous.replicaCount(), 2, previous.readQuorum())
                         : previous;
             }
         }
         return placement.assignStations(quorums);
+    }
+
+    /** Returns the groups of a cluster file, with other nodes in place of the replicas that have left its {@code members}. */
+    public static List<ReplicaGroup> replaceAbsentReplicas(List<Member> members, List<ReplicaGroup> groups) {
+        ReplicaPlacement placement = new ReplicaPlacement(members);
+        groups.forEach(placement::addGroup);
+        Set<String> nodeIds = placement.intakeNodes.stream().map(Member::getId).collect(Collectors.toSet());
+        return groups.stream()
+                .map(group -> nodeIds.containsAll(group.getReplicasList())
+                        ? group
+                        : placement.fillGroup(
+                                group,
+                                group.getReplicasCount() <= nodeIds.size()
+                                        ? Quorums.fromGroup(group)
+                                        : Quorums.getDefault(nodeIds.size())))
+                .toList();
     }
 
     /** Returns the groups that have fewer replicas than the last one, because the cluster was smaller when they were created. */
@@ -79,12 +98,12 @@ public final class ReplicaPlacement {
     /** Returns the change that adds a replica of the last group to an undersized group, if one is eligible. */
     static Optional<ReconfigureGroup> planGrowth(Topology topology, ReplicaGroup group, Predicate<String> isEligible) {
         Quorums quorums = Quorums.getDefault(group.getReplicasCount() + 1);
-        Function<String, Integer> getRack =
-                id -> requireNonNull(topology.findMember(id)).getRack();
-        List<Integer> racks = group.getReplicasList().stream().map(getRack).toList();
+        Function<String, Member> getMember = id -> requireNonNull(topology.findMember(id));
+        List<Member> replicas = group.getReplicasList().stream().map(getMember).toList();
         return topology.getState().getGroupsList().getLast().getReplicasList().stream()
-                .filter(id -> !group.getReplicasList().contains(id) && isEligible.test(id))
-                .min(Comparator.comparingInt(id -> Collections.frequency(racks, getRack.apply(id))))
+                .filter(id ->
+                        !group.getReplicasList().contains(id) && !topology.isDecommissioning(id) && isEligible.test(id))
+                .min(Comparator.comparing(id -> DomainOverlap.computeOverlap(getMember.apply(id), replicas)))
                 .map(id -> ReconfigureGroup.newBuilder()
                         .setGroupId(group.getId())
                         .setBaseGroupEpoch(group.getEpoch())
@@ -108,30 +127,40 @@ public final class ReplicaPlacement {
     }
 
     private ReplicaGroup createGroup(Quorums quorums) {
+        int groupId = groups.stream().mapToInt(ReplicaGroup::getId).max().orElse(-1) + 1;
+        return fillGroup(ReplicaGroup.newBuilder().setId(groupId).build(), quorums);
+    }
+
+    /** Keeps those replicas of {@code initial} that are intake nodes, and adds others up to the replica count of {@code quorums}. */
+    private ReplicaGroup fillGroup(ReplicaGroup initial, Quorums quorums) {
         Map<Integer, Integer> unassignedCountByRack = new HashMap<>();
         intakeNodes.stream()
                 .filter(node -> !isAssigned(node))
                 .forEach(node -> unassignedCountByRack.merge(node.getRack(), 1, Integer::sum));
-        Map<Integer, Integer> replicaCountByRack = new HashMap<>();
-        Comparator<Member> preference = Comparator.<Member>comparingInt(
-                        node -> replicaCountByRack.getOrDefault(node.getRack(), 0))
+        List<Member> replicas = new ArrayList<>();
+        List<Member> candidates = new ArrayList<>();
+        intakeNodes.forEach(
+                node -> (initial.getReplicasList().contains(node.getId()) ? replicas : candidates).add(node));
+        // A node that has a station but no replica was replaced by a repair, so it may still be unreachable.
+        Comparator<Member> preference = Comparator.comparing(
+                        (Member node) -> isAssigned(node) && !stationCountByNode.containsKey(node.getId()))
+                .thenComparing(node -> DomainOverlap.computeOverlap(node, replicas))
                 .thenComparingInt(node -> stationCountByNode.getOrDefault(node.getId(), 0))
                 .thenComparingInt(node -> -unassignedCountByRack.getOrDefault(node.getRack(), 0));
 
-        ReplicaGroup.Builder group = ReplicaGroup.newBuilder()
-                .setId(groups.stream().mapToInt(ReplicaGroup::getId).max().orElse(-1) + 1)
+        ReplicaGroup.Builder group = initial.toBuilder()
+                .clearReplicas()
                 .setWriteQuorum(quorums.writeQuorum())
                 .setReadQuorum(quorums.readQuorum());
-        List<Member> candidates = new ArrayList<>(intakeNodes);
-        while (group.getReplicasCount() < quorums.replicaCount()) {
+        while (replicas.size() < quorums.replicaCount()) {
             Member node = Collections.min(candidates, preference);
             candidates.remove(node);
-            replicaCountByRack.merge(node.getRack(), 1, Integer::sum);
-            group.addReplicas(node.getId());
-            if (!isAssigned(node)) {
+            replicas.add(node);
+            if (!isAssigned(node) && initial.getStationsCount() == 0) {
                 group.addStations(node.getId());
             }
         }
+        replicas.forEach(node -> group.addReplicas(node.getId()));
         return group.build();
     }
 

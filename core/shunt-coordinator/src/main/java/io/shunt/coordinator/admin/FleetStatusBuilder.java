@@ -1,6 +1,8 @@
 package io.shunt.coordinator.admin;
 
 import io.shunt.coordinator.admin.ReportCollector.Reply;
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.UpgradeProgress;
 import io.shunt.protocol.wire.FleetStatus;
@@ -11,6 +13,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
 import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
+import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,6 +36,7 @@ final class FleetStatusBuilder {
     private static final String SCORER_BROKEN = "scorer_broken";
     private static final String REPAIRED_ROWS = "storage_repaired_rows_total";
 
+    private static final String COPY_REMAINING_ROWS = "storage_copy_remaining_rows";
     private static final Pattern BUILD_INFO = Pattern.compile("build_info\\{build=\"(.*)\"}");
 
     private static final List<String> METRIC_NAMES = List.of(
@@ -45,6 +49,7 @@ final class FleetStatusBuilder {
             CPU_SECONDS,
             BACKLOG_SECONDS,
             RECOVERING_GROUPS,
+            COPY_REMAINING_ROWS,
             REPAIRED_ROWS);
 
     private static final double SLOW_THRESHOLD_MS = 50;
@@ -78,9 +83,17 @@ final class FleetStatusBuilder {
                 .setClusterVersion(topology.getClusterVersion())
                 .addAllLatencyBoundsMs(QueryStatistics.LATENCY_BOUNDS_MS)
                 .addAllIntervals(IntervalCounts.sumIntervals(intervals.values()));
+        addGroupCounts(status, topology, replyByNode);
+        Map<String, Integer> replicaCountByNode = new HashMap<>();
+        topology.getState().getGroupsList().stream()
+                .flatMap(group -> GroupChanges.listParticipants(group).stream())
+                .forEach(nodeId -> replicaCountByNode.merge(nodeId, 1, Integer::sum));
         for (Member member : topology.getState().getMembersList()) {
             Reply reply = replyByNode.get(member.getId());
-            NodeStatus node = buildNodeStatus(member, reply);
+            NodeStatus node = buildNodeStatus(member, reply).toBuilder()
+                    .setReplicaCount(replicaCountByNode.getOrDefault(member.getId(), 0))
+                    .setDecommissioning(topology.isDecommissioning(member.getId()))
+                    .build();
             status.addNodes(node);
             if (reply != null && member.getRole() == NodeRole.CATALOG) {
                 status.setRuleVersion(Math.max(status.getRuleVersion(), node.getRuleVersion()));
@@ -94,11 +107,25 @@ final class FleetStatusBuilder {
                 .build();
     }
 
+    private static void addGroupCounts(FleetStatus.Builder status, Topology topology, Map<String, Reply> replyByNode) {
+        List<ReplicaGroup> groups = GroupRedundancy.listUnderReplicatedGroups(topology, (nodeId, _) -> {
+            Reply reply = replyByNode.get(nodeId);
+            return reply != null && reply.report().getUnreadyReason().isEmpty();
+        });
+        status.setUnderReplicatedGroups(groups.size())
+                .setChangingGroups(
+                        (int) groups.stream().filter(ReplicaGroup::hasChange).count())
+                .setRackDependentGroups(GroupRedundancy.countRackDependentGroups(topology))
+                .setZoneDependentGroups(GroupRedundancy.countZoneDependentGroups(topology))
+                .setRebalancing(topology.getState().getRebalancing());
+    }
+
     private NodeStatus buildNodeStatus(Member member, @Nullable Reply reply) {
         NodeStatus.Builder node = NodeStatus.newBuilder()
                 .setId(member.getId())
                 .setRole(member.getRole())
                 .setRack(member.getRack())
+                .setZone(member.getZone())
                 .setAddress(member.getAddress())
                 .setHttpUrl(member.getHttpUrl());
         if (reply == null) {
@@ -114,6 +141,8 @@ final class FleetStatusBuilder {
                 .setBacklogMs(findMetric(report, BACKLOG_SECONDS).orElse(0) * 1000)
                 .setRecoveringGroupCount(
                         (int) findMetric(report, RECOVERING_GROUPS).orElse(0))
+                .setCopyRemainingRowCount(
+                        (long) findMetric(report, COPY_REMAINING_ROWS).orElse(0))
                 .setRepairedRowCount((long) findMetric(report, REPAIRED_ROWS).orElse(0));
         node.setLoad(Math.min(1, findMetric(report, UTILIZATION).orElse(node.getCpuCores())));
         findMetric(report, RULE_VERSION).ifPresent(version -> node.setRuleVersion((long) version));

@@ -1,6 +1,7 @@
 package io.shunt.query.admission;
 
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -23,6 +24,8 @@ public final class PinRounds {
     private List<Caller> unsentCallers = new ArrayList<>();
     private @Nullable Pin newestPin;
     private long nextRound;
+    private List<String> closedStations = List.of();
+    private long closedStationsEpoch;
 
     private static final class Caller implements Cancellable {
         private @Nullable Consumer<Pin> callback;
@@ -71,8 +74,17 @@ public final class PinRounds {
         return newestPin;
     }
 
-    public boolean hasTokenLease() {
-        return pinner.hasTokenLease();
+    public void onTopology(Topology topology) {
+        List<String> stations = topology.getState().getClosedStationsList();
+        if (!stations.equals(closedStations)) {
+            closedStations = stations;
+            closedStationsEpoch = topology.getEpoch();
+        }
+    }
+
+    /** Returns whether a write may start under {@code pin}, before its own: the token lease is valid, and no station has closed since. */
+    public boolean allowsEarlyWrite(Pin pin) {
+        return pinner.hasTokenLease() && pin.topology().getEpoch() >= closedStationsEpoch;
     }
 
     public boolean hasUnsentCallers() {

@@ -85,21 +85,24 @@ final class ScanDecoder {
         return scans;
     }
 
-    boolean hasOnlyStationsOf(Topology topology) {
+    boolean hasOnlyOpenStationsOf(Topology topology) {
         for (EncodedScan scan : scans) {
-            if (topology.findGroup(scan.station()) == null) {
+            if (topology.findGroup(scan.station()) == null || topology.isStationClosed(scan.station())) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns null if {@code topology} has the station of every scan. */
+    /** Returns null if {@code topology} has the station of every scan, and none is closed. */
     @Nullable
     Failure findStationRefusal(Topology topology) {
         try {
             for (EncodedScan scan : scans) {
                 topology.requireGroup(scan.station());
+                if (topology.isStationClosed(scan.station())) {
+                    throw ShuntException.invalidArgument("station=\"" + scan.station() + "\" is closed");
+                }
             }
             return null;
         } catch (ShuntException refusal) {

@@ -101,10 +101,10 @@ public final class ScreenExecution extends QueryExecution {
             startRows(pin, null);
         } else if (newestPin != null
                 && newestPin.ruleVersion() != 0
-                && pins.hasTokenLease()
+                && pins.allowsEarlyWrite(newestPin)
                 // The lease can be newer than that pin, which then cannot refuse a token.
                 && request.hasGrantIn(newestPin.topology())
-                && decoder.hasOnlyStationsOf(newestPin.topology())) {
+                && decoder.hasOnlyOpenStationsOf(newestPin.topology())) {
             // Otherwise the pin may refuse the request, which must then have stored nothing.
             startRows(newestPin, null);
         }
@@ -167,7 +167,8 @@ public final class ScreenExecution extends QueryExecution {
         long nowNanos = nanoTime();
         List<EncodedScan> scans = decoder.getScans();
         request.checkToken(newStartPin.topology());
-        Failure stationRefusal = decoder.findStationRefusal(newStartPin.topology());
+        // A station can close after the write has started, and a refusal would promise that nothing was stored.
+        Failure stationRefusal = writeStarted ? null : decoder.findStationRefusal(newStartPin.topology());
         if (stationRefusal != null) {
             fail(stationRefusal);
             return;

@@ -49,7 +49,9 @@ public final class StoreExecution {
             Pin newestPin = pins.findNewestPin();
             if (!decoder.decodePage(parser)) {
                 pageScheduler.schedulePage(request, this::continueDecoding);
-            } else if (newestPin != null && pins.hasTokenLease() && decoder.hasOnlyStationsOf(newestPin.topology())) {
+            } else if (newestPin != null
+                    && pins.allowsEarlyWrite(newestPin)
+                    && decoder.hasOnlyOpenStationsOf(newestPin.topology())) {
                 write();
             } else {
                 writeAfterPin();

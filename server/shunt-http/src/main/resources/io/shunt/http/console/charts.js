@@ -75,10 +75,19 @@ export function renderSummary(status) {
     ['Catalog leader', status.catalog_leader || 'none',
       recoveringCount > 0 ? `${recoveringCount} intake in repair` : `topology epoch ${status.topology_epoch}`,
       status.catalog_leader === ''],
+    ['Under-replicated', status.under_replicated_groups, describeGroups(status), status.under_replicated_groups > 0],
   ];
   getElement('summary').replaceChildren(...tiles.map(([title, value, detail, isWarning]) =>
     createElement('div', {class: `card tile${isWarning ? ' warning' : ''}`},
       createElement('h3', {}, title), createElement('strong', {}, value), createElement('span', {class: 'muted'}, detail))));
+}
+
+function describeGroups(status) {
+  return [
+    [status.changing_groups, 'copying'],
+    [status.rack_dependent_groups, 'rack-dependent'],
+    [status.zone_dependent_groups, 'zone-dependent'],
+  ].filter(([count]) => count > 0).map(part => part.join(' ')).join(', ') || 'no group is copying';
 }
 
 export function renderCharts(status) {

@@ -62,6 +62,8 @@ function describeNode(node) {
     ['Round trip', formatMillis(node.round_trip_ms)],
     ['Build', node.build],
     ['Uptime', `${formatCount(node.uptime_millis / 1000)} s`],
+    ['Replicas', isIntake ? `${node.replica_count}${node.decommissioning ? ', decommissioning' : ''}` : null],
+    ['Rows to copy', node.copy_remaining_row_count > 0 ? formatCount(node.copy_remaining_row_count) : null],
     ['Groups in repair', isIntake ? node.recovering_group_count : null],
     ['Repaired rows', isIntake ? formatCount(node.repaired_row_count) : null],
   ];

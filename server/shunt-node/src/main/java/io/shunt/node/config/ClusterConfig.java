@@ -1,8 +1,10 @@
 package io.shunt.node.config;
 
+import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
 import java.time.Duration;
@@ -102,10 +104,13 @@ public record ClusterConfig(
                 .filter(member -> member.role() == NodeRole.INTAKE)
                 .map(MemberConfig::id)
                 .collect(Collectors.toSet());
+        // A decommissioned node leaves the members, but its station stays.
+        Set<String> stations =
+                groups.stream().flatMap(group -> group.stations().stream()).collect(Collectors.toSet());
         groups.stream()
                 .flatMap(group -> group.replicas().stream())
                 .forEach(replica -> Validation.check(
-                        intakeIds.contains(replica),
+                        intakeIds.contains(replica) || (stations.contains(replica) && !intakeIds.isEmpty()),
                         () -> "replica_groups names " + replica + ", which is not an intake member"));
     }
 
@@ -147,10 +152,13 @@ public record ClusterConfig(
 
     /** Returns the topology of epoch 0, which a node uses until it learns a newer one from the catalog. */
     public ClusterState toClusterState() {
+        List<Member> wireMembers =
+                members.stream().map(member -> member.toMember(tls)).toList();
         return ClusterState.newBuilder()
-                .addAllMembers(
-                        members.stream().map(member -> member.toMember(tls)).toList())
-                .addAllGroups(replicaGroups.stream().map(GroupConfig::toGroup).toList())
+                .addAllMembers(wireMembers)
+                .addAllGroups(ReplicaPlacement.replaceAbsentReplicas(
+                        wireMembers,
+                        replicaGroups.stream().map(GroupConfig::toGroup).toList()))
                 .addAllTokens(tokens.stream().map(TokenConfig::toGrant).toList())
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
                 .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))

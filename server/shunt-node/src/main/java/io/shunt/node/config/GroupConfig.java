@@ -34,8 +34,7 @@ public record GroupConfig(
                 .filter(member -> member.role() == NodeRole.INTAKE)
                 .map(member -> member.toMember(false))
                 .toList();
-        return ReplicaPlacement.createGroups(
-                        intakeNodes, quorums == null ? Quorums.getDefault(intakeNodes.size()) : quorums)
+        return ReplicaPlacement.createGroups(intakeNodes, quorums == null ? Quorums.getDefault(intakeNodes) : quorums)
                 .stream()
                 .map(group -> new GroupConfig(
                         group.getId(),

@@ -1,0 +1,71 @@
+package io.shunt.catalog.placement;
+
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.SetDecommissioning;
+import io.shunt.protocol.wire.SetStationClosed;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Records decommissions and closed stations in a topology. A refusal is a {@link ShuntException}. */
+public final class PlacementChanges {
+    private static final int MIN_INTAKE_NODE_COUNT = 2;
+
+    private PlacementChanges() {}
+
+    public static void setDecommissioning(ClusterState.Builder topology, SetDecommissioning request) {
+        String nodeId = request.getNodeId();
+        if (topology.getMembersList().stream()
+                .noneMatch(node -> node.getId().equals(nodeId) && node.getRole() == NodeRole.INTAKE)) {
+            throw ShuntException.invalidArgument("no intake node has id='%s'".formatted(nodeId));
+        }
+        Set<String> nodeIds = updateSet(topology.getDecommissioningNodeIdsList(), nodeId, request.getDecommissioning());
+        topology.clearDecommissioningNodeIds().addAllDecommissioningNodeIds(nodeIds);
+        int remainingCount =
+                new Topology(topology.build()).listRemainingIntakeNodes().size();
+        if (request.getDecommissioning() && remainingCount < MIN_INTAKE_NODE_COUNT) {
+            throw ShuntException.invalidArgument(
+                    "without id='%s' the intake node count is %d, expected at least %d for two copies of each scan; add a node first"
+                            .formatted(nodeId, remainingCount, MIN_INTAKE_NODE_COUNT));
+        }
+    }
+
+    public static void setStationClosed(ClusterState.Builder topology, SetStationClosed request) {
+        new Topology(topology.build()).requireGroup(request.getStation());
+        Set<String> stations = updateSet(topology.getClosedStationsList(), request.getStation(), request.getClosed());
+        topology.clearClosedStations().addAllClosedStations(stations);
+    }
+
+    /** Removes a node on which no group relies any more. It removes one at most, so that two epochs' majorities of witnesses intersect. */
+    static void removeDecommissionedNode(ClusterState.Builder topology) {
+        topology.getDecommissioningNodeIdsList().stream()
+                .filter(nodeId -> topology.getGroupsList().stream()
+                        .noneMatch(group -> GroupChanges.listParticipants(group).contains(nodeId)))
+                .findFirst()
+                .ifPresent(nodeId -> {
+                    Set<String> nodeIds = updateSet(topology.getDecommissioningNodeIdsList(), nodeId, false);
+                    List<Member> members = topology.getMembersList().stream()
+                            .filter(member -> !member.getId().equals(nodeId))
+                            .toList();
+                    topology.clearDecommissioningNodeIds()
+                            .addAllDecommissioningNodeIds(nodeIds)
+                            .clearMembers()
+                            .addAllMembers(members);
+                });
+    }
+
+    private static Set<String> updateSet(List<String> values, String value, boolean isIncluded) {
+        Set<String> updated = new TreeSet<>(values);
+        if (isIncluded) {
+            updated.add(value);
+        } else {
+            updated.remove(value);
+        }
+        return updated;
+    }
+}

@@ -1,0 +1,151 @@
+package io.shunt.catalog.placement;
+
+import io.shunt.catalog.CatalogMessages;
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.CatalogMessage;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the catalog leader, commits what the {@link PlacementPlanner} derives from each round of the {@link FailureDetector}.
+ * Every pending operation is in the topology, so the next leader resumes it. See journal/decisions/automatic-repair.md.
+ */
+public final class PlacementController implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
+
+    /** A rebalance ends only on probes that followed its request, because a node may have become ready just before. */
+    private static final int MIN_REBALANCE_ROUND_COUNT = 3;
+
+    private final NodeContext context;
+    private final ReplicatedLog log;
+    private final BooleanSupplier canPropose;
+    private final BackgroundExecutor background;
+    private Topology topology = Positions.EMPTY.topology();
+
+    /** Null unless this replica leads. */
+    private @Nullable FailureDetector detector;
+
+    private GroupCounts counts = GroupCounts.ZERO;
+    private boolean isUpdating;
+    private int rebalanceRoundCount;
+
+    private record GroupCounts(int underReplicated, long changing, int rackDependent, int zoneDependent) {
+        static final GroupCounts ZERO = new GroupCounts(0, 0, 0, 0);
+    }
+
+    private record Evaluation(Optional<ClusterState> nextTopology, GroupCounts counts) {}
+
+    public PlacementController(
+            NodeContext context, ReplicatedLog log, BooleanSupplier canPropose, BackgroundExecutor background) {
+        this.context = context;
+        this.log = log;
+        this.canPropose = canPropose;
+        this.background = background;
+        context.metrics().registerGauge("under_replicated_groups", () -> counts.underReplicated());
+        context.metrics().registerGauge("changing_groups", () -> (double) counts.changing());
+        context.metrics().registerGauge("rack_dependent_groups", () -> counts.rackDependent());
+        context.metrics().registerGauge("zone_dependent_groups", () -> counts.zoneDependent());
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+    }
+
+    @Override
+    public void start() {
+        context.loop().schedule(FailureDetector.ROUND_INTERVAL.toNanos(), this::runRound);
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
+        if (detector != null && (message.hasProbeResults() || message.hasGroupReport())) {
+            detector.onMessage(sender.getId(), message);
+        }
+    }
+
+    private void runRound() {
+        context.loop().schedule(FailureDetector.ROUND_INTERVAL.toNanos(), this::runRound);
+        if (!context.nodeId().equals(log.getLeaderId()) || topology.getEpoch() == 0) {
+            detector = null;
+            counts = GroupCounts.ZERO;
+            return;
+        }
+        if (detector == null) {
+            detector = new FailureDetector(context);
+        }
+        Topology base = topology;
+        FleetHealth health = detector.advanceRound(base);
+        if (health == null || isUpdating) {
+            return;
+        }
+        isUpdating = true;
+        rebalanceRoundCount = base.getState().getRebalancing() ? rebalanceRoundCount + 1 : 0;
+        boolean mayEndRebalance = rebalanceRoundCount >= MIN_REBALANCE_ROUND_COUNT;
+        // The cost grows with the fleet, and this event loop answers pins.
+        background.submit(
+                () -> new Evaluation(
+                        new PlacementPlanner(base, health).planNextTopology(mayEndRebalance),
+                        countGroups(base, health)),
+                evaluation -> applyEvaluation(base.getState(), evaluation),
+                exception -> {
+                    isUpdating = false;
+                    LOG.error("cannot plan the placement of epoch={}", base.getEpoch(), exception);
+                });
+    }
+
+    private static GroupCounts countGroups(Topology topology, FleetHealth health) {
+        return new GroupCounts(
+                GroupRedundancy.listUnderReplicatedGroups(topology, health::isServing)
+                        .size(),
+                topology.getState().getGroupsList().stream()
+                        .filter(ReplicaGroup::hasChange)
+                        .count(),
+                GroupRedundancy.countRackDependentGroups(topology),
+                GroupRedundancy.countZoneDependentGroups(topology));
+    }
+
+    private void applyEvaluation(ClusterState base, Evaluation evaluation) {
+        counts = evaluation.counts();
+        if (evaluation.nextTopology().isEmpty()
+                || !canPropose.getAsBoolean()
+                || base.getEpoch() != topology.getEpoch()) {
+            isUpdating = false;
+            return;
+        }
+        ClusterState next = evaluation.nextTopology().get();
+        for (int index = 0; index < next.getGroupsCount(); index++) {
+            ReplicaGroup group = next.getGroups(index);
+            if (group.getEpoch() != base.getGroups(index).getEpoch()) {
+                LOG.info(
+                        "changing group={} from replicas={} to {}",
+                        group.getId(),
+                        base.getGroups(index).getReplicasList(),
+                        group.getReplicasList());
+            }
+        }
+        // The command has no effect if another has taken its epoch. The next round then plans again.
+        log.append(
+                CatalogState.createCommand()
+                        .setBaseState(CatalogState.identifyTopology(base))
+                        .setTopology(next)
+                        .build()
+                        .toByteString(),
+                _ -> isUpdating = false);
+    }
+}

@@ -1,0 +1,290 @@
+package io.shunt.catalog.placement;
+
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.Quorums;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Computes one step of repair, decommissioning and rebalancing, as a pure function of a topology and the fleet's health.
+ * Copies are given out in order of urgency: replacements for the groups with the fewest serving members, growth, and moves.
+ */
+final class PlacementPlanner {
+    private static final int MIN_SHRUNK_REPLICA_COUNT = 3;
+
+    private final Topology topology;
+    private final FleetHealth health;
+    private final RepairPolicy policy;
+    private final CopyScheduler scheduler;
+    private final ClusterState.Builder next;
+    private final Set<Integer> shrunkGroupIds;
+    private final Set<Integer> changedGroupIds = new HashSet<>();
+
+    /** The count of intake nodes that are not being decommissioned, and their default quorums. */
+    private final int remainingNodeCount;
+
+    private final Quorums defaultQuorums;
+
+    PlacementPlanner(Topology topology, FleetHealth health) {
+        this.topology = topology;
+        this.health = health;
+        policy = new RepairPolicy(topology, health);
+        List<Member> remainingNodes = topology.listRemainingIntakeNodes();
+        remainingNodeCount = remainingNodes.size();
+        defaultQuorums = Quorums.getDefault(remainingNodes);
+        scheduler = new CopyScheduler(
+                topology,
+                remainingNodes.stream().filter(policy::isDestinationCandidate).toList());
+        next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
+        shrunkGroupIds = new LinkedHashSet<>(next.getShrunkGroupIdsList());
+    }
+
+    /** Returns the topology of the next epoch, unless nothing is to change. Call it once. */
+    Optional<ClusterState> planNextTopology(boolean mayEndRebalance) {
+        ClusterState unchanged = next.build();
+        List<ReplicaGroup> groups = unchanged.getGroupsList().stream()
+                .filter(group -> topology.isGroupStarted(group.getId()))
+                .sorted(Comparator.comparingInt(health::countServingMembers))
+                .toList();
+        groups.stream().filter(this::isCopying).forEach(scheduler::recordRunningChange);
+        List<Consumer<ReplicaGroup>> steps = List.of(
+                this::shrinkGroup,
+                this::replaceMembers,
+                this::growUndersizedGroup,
+                this::growToZonedQuorums,
+                this::moveReplica);
+        for (Consumer<ReplicaGroup> step : steps) {
+            for (ReplicaGroup group : groups) {
+                if (!changedGroupIds.contains(group.getId())) {
+                    step.accept(group);
+                }
+            }
+        }
+        next.clearShrunkGroupIds();
+        if (remainingNodeCount >= Quorums.ZONED.replicaCount()) {
+            next.addAllShrunkGroupIds(shrunkGroupIds);
+        }
+        if (mayEndRebalance && changedGroupIds.isEmpty() && groups.stream().allMatch(policy::isStable)) {
+            next.setRebalancing(false);
+        }
+        PlacementChanges.removeDecommissionedNode(next);
+        return Optional.of(next.build()).filter(planned -> !planned.equals(unchanged));
+    }
+
+    /** A change that waits for a node or for disk space must not delay the others. */
+    private boolean isCopying(ReplicaGroup group) {
+        return group.hasChange()
+                && group.getChange().getSourcesList().stream()
+                                .filter(health::isReachable)
+                                .count()
+                        >= group.getChange().getSourceQuorum()
+                && group.getReplicasList().stream().filter(health::isReachable).count() >= group.getWriteQuorum()
+                && group.getReplicasList().stream()
+                        .filter(nodeId -> GroupChanges.isJoining(group, nodeId))
+                        .allMatch(nodeId -> health.isReachable(nodeId)
+                                && !health.fullNodeIds().contains(nodeId));
+    }
+
+    /** Restores a spare member for writes after a zone's loss. The survivors copy only their differences, so no limit applies. */
+    private void shrinkGroup(ReplicaGroup group) {
+        List<String> survivorIds = listMembers(group, nodeId -> !policy.isLostWithZone(nodeId));
+        if (Quorums.fromGroup(group).equals(Quorums.ZONED)
+                && survivorIds.size() >= MIN_SHRUNK_REPLICA_COUNT
+                && survivorIds.size() <= Quorums.ZONED.writeQuorum()
+                && tryStartChange(group, survivorIds, Quorums.getDefault(survivorIds.size()))) {
+            shrunkGroupIds.add(group.getId());
+        }
+    }
+
+    private void replaceMembers(ReplicaGroup group) {
+        List<String> leavingIds = selectLeavingMembers(group);
+        List<String> replicaIds = new ArrayList<>(listMembers(group, nodeId -> !leavingIds.contains(nodeId)));
+        if (leavingIds.isEmpty() || !scheduler.canCopyFrom(replicaIds)) {
+            return;
+        }
+        int replicaCount = Math.clamp(remainingNodeCount, replicaIds.size(), group.getReplicasCount());
+        List<String> excludedIds = new ArrayList<>(group.getReplicasList());
+        while (replicaIds.size() < replicaCount && scheduler.hasCandidate(excludedIds)) {
+            Optional<String> destinationId = scheduler.selectDestination(replicaIds, excludedIds);
+            if (destinationId.isEmpty()) {
+                return;
+            }
+            replicaIds.add(destinationId.get());
+            excludedIds.add(destinationId.get());
+        }
+        // Members for which no destination exists stay.
+        leavingIds.stream()
+                .sorted(Comparator.comparing(topology::isDecommissioning))
+                .limit(replicaCount - replicaIds.size())
+                .forEach(replicaIds::add);
+        if (!replicaIds.containsAll(leavingIds)) {
+            tryStartChange(
+                    group,
+                    replicaIds,
+                    replicaCount == group.getReplicasCount()
+                            ? Quorums.fromGroup(group)
+                            : Quorums.getDefault(replicaCount));
+        }
+    }
+
+    private List<String> selectLeavingMembers(ReplicaGroup group) {
+        List<String> failedIds = listMembers(group, policy::hasFailed);
+        if (group.hasChange()) {
+            // A later change cannot count the rows on this one's joining members, so only a stalled change is
+            // superseded.
+            if (failedIds.stream().anyMatch(nodeId -> GroupChanges.isJoining(group, nodeId))) {
+                return failedIds;
+            }
+            return health.countServingMembers(group) > group.getReadQuorum()
+                    ? listMembers(
+                            group,
+                            nodeId -> GroupChanges.isJoining(group, nodeId)
+                                    && health.fullNodeIds().contains(nodeId))
+                    : List.of();
+        }
+        if (!failedIds.isEmpty()) {
+            return failedIds;
+        }
+        // A reachable member leaves alone, and only while all others serve.
+        return listMembers(group, topology::isDecommissioning).stream()
+                .filter(leavingId -> group.getReplicasList().stream()
+                        .allMatch(nodeId -> nodeId.equals(leavingId) || health.isServing(nodeId, group)))
+                .limit(1)
+                .toList();
+    }
+
+    /** Grows a group that a decommission left with every node, once one more exists. Unlike {@link GroupAdoption}, it needs no new station. */
+    private void growUndersizedGroup(ReplicaGroup group) {
+        int replicaCount = group.getReplicasCount() + 1;
+        if (group.getEpoch() > 0
+                && replicaCount == remainingNodeCount
+                && replicaCount <= Quorums.DEFAULT_REPLICA_COUNT
+                && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount()))
+                && canStartOptionalChange(group)) {
+            scheduler
+                    .selectDestination(group.getReplicasList(), List.of())
+                    .ifPresent(destinationId -> tryStartChange(
+                            group,
+                            Stream.concat(group.getReplicasList().stream(), Stream.of(destinationId))
+                                    .toList(),
+                            Quorums.getDefault(replicaCount)));
+        }
+    }
+
+    /** Gives the quorums for zones to a group that has shrunk, or during a rebalance to one from before the cluster had zones. */
+    private void growToZonedQuorums(ReplicaGroup group) {
+        boolean isShrunk = shrunkGroupIds.contains(group.getId());
+        boolean adoptsZones = next.getRebalancing()
+                && defaultQuorums.equals(Quorums.ZONED)
+                && Quorums.fromGroup(group).equals(Quorums.getDefault(Quorums.DEFAULT_REPLICA_COUNT));
+        if (!(isShrunk || adoptsZones) || !canStartOptionalChange(group)) {
+            return;
+        }
+        List<String> replicaIds = new ArrayList<>(group.getReplicasList());
+        while (replicaIds.size() < Quorums.ZONED.replicaCount()) {
+            Optional<String> destinationId = scheduler.selectDestination(replicaIds, List.of());
+            if (destinationId.isEmpty()) {
+                return;
+            }
+            replicaIds.add(destinationId.get());
+        }
+        if (!(exceedsZoneLimit(replicaIds) && policy.awaitsZone())
+                && tryStartChange(group, replicaIds, Quorums.ZONED)) {
+            shrunkGroupIds.remove(group.getId());
+        }
+    }
+
+    /** Each move lowers the group's overlap, or keeps it and evens out two nodes' load, so a rebalance terminates. */
+    private void moveReplica(ReplicaGroup group) {
+        boolean restoresZones = topology.getRepairAfter().isPositive()
+                && Quorums.fromGroup(group).equals(Quorums.ZONED)
+                && exceedsZoneLimit(group.getReplicasList());
+        if (!(restoresZones || next.getRebalancing()) || !canStartOptionalChange(group)) {
+            return;
+        }
+        Function<String, List<String>> listPeers = memberId -> listMembers(group, nodeId -> !nodeId.equals(memberId));
+        Function<String, DomainOverlap> getOverlap =
+                nodeId -> scheduler.computeOverlap(nodeId, listPeers.apply(nodeId));
+        List<String> memberIds = group.getReplicasList().stream()
+                .sorted(Comparator.comparing(getOverlap)
+                        .thenComparingInt(scheduler::getStationCount)
+                        .reversed())
+                .toList();
+        for (String leavingId : memberIds) {
+            List<String> replicaIds = new ArrayList<>(listPeers.apply(leavingId));
+            String destinationId =
+                    scheduler.selectDestination(replicaIds, memberIds).orElse(null);
+            if (destinationId == null) {
+                continue;
+            }
+            DomainOverlap oldOverlap = getOverlap.apply(leavingId);
+            DomainOverlap newOverlap = scheduler.computeOverlap(destinationId, replicaIds);
+            boolean evensLoad = scheduler.getStationCount(destinationId) + group.getStationsCount()
+                    < scheduler.getStationCount(leavingId);
+            boolean isImprovement = next.getRebalancing()
+                    ? newOverlap.compareTo(oldOverlap) < 0 || (newOverlap.equals(oldOverlap) && evensLoad)
+                    : newOverlap.sameZoneCount() < oldOverlap.sameZoneCount();
+            replicaIds.add(destinationId);
+            if (isImprovement && tryStartChange(group, replicaIds, Quorums.fromGroup(group))) {
+                return;
+            }
+        }
+    }
+
+    private boolean canStartOptionalChange(ReplicaGroup group) {
+        return !group.hasChange()
+                && health.countServingMembers(group) == group.getReplicasCount()
+                && scheduler.canCopyFrom(group.getReplicasList());
+    }
+
+    private boolean exceedsZoneLimit(List<String> replicaIds) {
+        return replicaIds.stream()
+                .anyMatch(nodeId ->
+                        scheduler.computeOverlap(nodeId, replicaIds).sameZoneCount() > Quorums.MAX_REPLICAS_PER_ZONE);
+    }
+
+    /** Starts no change unless the serving members that stay hold every confirmed row, and can answer sweeps during the copy. */
+    private boolean tryStartChange(ReplicaGroup group, List<String> replicaIds, Quorums quorums) {
+        long servingCount = listMembers(group, nodeId -> replicaIds.contains(nodeId) && health.isServing(nodeId, group))
+                .size();
+        if (servingCount < GroupChanges.getSourceQuorum(group)
+                || servingCount < Math.max(group.getReadQuorum(), quorums.readQuorum())
+                || replicaIds.stream().filter(health::isReachable).count() < quorums.writeQuorum()) {
+            return false;
+        }
+        GroupChanges.startChange(
+                next,
+                ReconfigureGroup.newBuilder()
+                        .setGroupId(group.getId())
+                        .setBaseGroupEpoch(group.getEpoch())
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(replicaIds)
+                                // A group of an earlier release can have W=1, which no change may keep.
+                                .setWriteQuorum(quorums.confirmsSingleCopy() ? 2 : quorums.writeQuorum())
+                                .setReadQuorum(quorums.readQuorum()))
+                        .build());
+        changedGroupIds.add(group.getId());
+        scheduler.recordNewChange(
+                group, next.getGroups(topology.getState().getGroupsList().indexOf(group)));
+        return true;
+    }
+
+    private static List<String> listMembers(ReplicaGroup group, Predicate<String> condition) {
+        return group.getReplicasList().stream().filter(condition).toList();
+    }
+}

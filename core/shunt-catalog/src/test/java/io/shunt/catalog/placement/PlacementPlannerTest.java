@@ -1,0 +1,409 @@
+package io.shunt.catalog.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.catalog.TestCluster;
+import io.shunt.catalog.TopologyChanges;
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.Quorums;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.IntakeHealth;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.SetDecommissioning;
+import io.shunt.protocol.wire.SetDraining;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+    private static final int REPAIR_AFTER_SECONDS = 60;
+
+    private final Map<String, Duration> downtimeByNodeId = new HashMap<>();
+    private final Set<String> fullNodeIds = new HashSet<>();
+    private final Set<String> recoveringNodeIds = new HashSet<>();
+    private ClusterState state = ClusterState.getDefaultInstance();
+
+    @Test
+    void replacesAMemberOnlyAfterTheRepairDelayAndKeepsTheRacksDistinct() {
+        createCluster(8, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS - 1, 1);
+        assertThat(planStep()).isFalse();
+
+        setDowntime(REPAIR_AFTER_SECONDS, 1);
+        planStep();
+
+        assertThat(state.getGroups(0).getReplicasList())
+                .containsExactly("intake-0", "intake-2", "intake-3", "intake-5");
+    }
+
+    @Test
+    void replacesNoMemberWhileRepairIsOff() {
+        createCluster(8, 4, 1);
+        state = state.toBuilder().setRepairAfterMillis(0).build();
+        setDowntime(100_000, 1);
+
+        assertThat(planStep()).isFalse();
+    }
+
+    @Test
+    void waitsLongerForADrainedNode() {
+        createCluster(8, 4, 1);
+        applyRequest(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("intake-1").setDraining(true)));
+        setDowntime(600, 1);
+        assertThat(planStep()).isFalse();
+
+        setDowntime(REPAIR_AFTER_SECONDS + 900, 1);
+        assertThat(planStep()).isTrue();
+    }
+
+    @Test
+    void keepsMembersThatMayHaveTheOnlyCopyOfARow() {
+        createCluster(8, 4, 1);
+        decommissionNode(0);
+        setDowntime(REPAIR_AFTER_SECONDS, 0, 1);
+        recoveringNodeIds.add("intake-2");
+        assertThat(planStep()).isFalse();
+
+        recoveringNodeIds.clear();
+        runToCompletion();
+        assertThat(state.getGroups(0).getReplicasList())
+                .containsExactly("intake-2", "intake-3", "intake-4", "intake-5");
+    }
+
+    @Test
+    void limitsCopiesAndRepairsTheGroupWithTheFewestReplicasFirst() {
+        createCluster(12, 4, 1);
+        IntStream.range(12, 20)
+                .forEach(index -> applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(index, 4, 1))));
+        startGroups();
+        ReplicaGroup urgentGroup = state.getGroupsList().getLast();
+        setDowntime(REPAIR_AFTER_SECONDS, 0, 4, 8, 12, 16, 19);
+
+        planStep();
+
+        List<ReplicaGroup> changingGroups =
+                state.getGroupsList().stream().filter(ReplicaGroup::hasChange).toList();
+        assertThat(changingGroups).hasSize(5).extracting(ReplicaGroup::getId).contains(urgentGroup.getId());
+        assertThat(changingGroups.stream().flatMap(group -> listJoiningMembers(group).stream()))
+                .doesNotHaveDuplicates();
+        assertThat(planStep()).isFalse();
+        runToCompletion();
+        assertThat(listAllReplicas()).doesNotContainAnyElementsOf(downtimeByNodeId.keySet());
+    }
+
+    @Test
+    void replacesAJoiningMemberThatFailsOrLacksSpace() {
+        createCluster(16, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+        planStep();
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-4");
+
+        fullNodeIds.add("intake-4");
+        planStep();
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-8");
+
+        setDowntime(REPAIR_AFTER_SECONDS, 8);
+        planStep();
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-12");
+    }
+
+    @Test
+    void letsAChangeCompleteBeforeItReplacesAnotherMember() {
+        createCluster(8, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+        planStep();
+        setDowntime(REPAIR_AFTER_SECONDS, 1);
+        assertThat(planStep()).isFalse();
+
+        runToCompletion();
+        assertThat(listAllReplicas()).doesNotContain("intake-0", "intake-1");
+    }
+
+    @Test
+    void keepsAFailedMemberIfNoOtherNodeExists() {
+        createCluster(4, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+
+        assertThat(planStep()).isFalse();
+    }
+
+    @Test
+    void removesADecommissionedNodeOnlyAfterTheCopyAndKeepsItsStation() {
+        createCluster(8, 4, 1);
+        decommissionNode(0);
+        planStep();
+        assertThat(planStep()).isFalse();
+        assertThat(new Topology(state).findMember("intake-0")).isNotNull();
+
+        runToCompletion();
+
+        assertThat(new Topology(state).findMember("intake-0")).isNull();
+        assertThat(state.getDecommissioningNodeIdsList()).isEmpty();
+        assertThat(state.getGroups(0).getStationsList()).contains("intake-0");
+    }
+
+    @Test
+    void decommissionsDownToTwoNodes() {
+        createCluster(4, 4, 1);
+        decommissionNode(0);
+        decommissionNode(1);
+        assertThatThrownBy(() -> decommissionNode(2)).hasMessageContaining("expected at least 2");
+
+        runToCompletion();
+
+        assertThat(Quorums.fromGroup(state.getGroups(0))).isEqualTo(new Quorums(2, 2, 1));
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(4, 4, 1)));
+        assertThat(ReplicaPlacement.listUndersizedGroups(state.getGroupsList())).containsExactly(state.getGroups(0));
+    }
+
+    /** Sweeps skip an empty group. */
+    @Test
+    void nodeWithADecommissionedIdLeavesTheGroupOfItsStationIntactAndRestoresItsSize() {
+        createCluster(4, 4, 1);
+        CatalogRequest.Builder addition = CatalogRequest.newBuilder().setAddMember(createNode(4, 4, 1));
+        applyRequest(addition);
+        startGroups();
+        decommissionNode(3);
+        decommissionNode(4);
+        runToCompletion();
+
+        applyRequest(addition);
+        runToCompletion();
+
+        assertThat(state.getGroupsList())
+                .extracting(ReplicaGroup::getReplicasCount)
+                .containsExactly(4, 4);
+        assertThat(state.getEmptyGroupIdsList()).isEmpty();
+    }
+
+    @Test
+    void newStationAvoidsNodesThatARepairHasReplaced() {
+        createCluster(8, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 1, 6);
+        runToCompletion();
+
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(8, 4, 1)));
+
+        assertThat(state.getGroupsList()).hasSize(3);
+        assertThat(listAllReplicas()).contains("intake-8").doesNotContain("intake-1", "intake-6");
+    }
+
+    @Test
+    void rebalanceRestoresTheSpreadAndTheLoadAfterARackReturns() {
+        createCluster(40, 4, 1);
+        setDowntime(
+                REPAIR_AFTER_SECONDS,
+                IntStream.range(0, 10).map(index -> 4 * index).toArray());
+        runToCompletion();
+        downtimeByNodeId.clear();
+        assertThat(planStep()).isFalse();
+        assertThat(GroupRedundancy.countRackDependentGroups(new Topology(state)))
+                .isEqualTo(10);
+
+        applyRequest(CatalogRequest.newBuilder().setStartRebalance(true));
+        runToCompletion();
+
+        assertThat(state.getRebalancing()).isFalse();
+        assertThat(GroupRedundancy.countRackDependentGroups(new Topology(state)))
+                .isZero();
+        assertThat(listAllReplicas()).hasSize(40).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shrinksEveryGroupAtOnceAfterAZoneLossAndGrowsItWhenTheZoneReturns() {
+        createCluster(42, 6, 3);
+        state = state.toBuilder().setRepairAfterMillis(0).build();
+        setZoneDowntime(2);
+        assertThat(planStep()).isFalse();
+
+        setZoneDowntime(3);
+        planStep();
+        assertThat(state.getGroupsList()).extracting(Quorums::fromGroup).containsOnly(new Quorums(4, 3, 2));
+        runToCompletion();
+        assertThat(GroupRedundancy.listUnderReplicatedGroups(new Topology(state), (_, _) -> true))
+                .hasSize(7);
+
+        downtimeByNodeId.clear();
+        runToCompletion();
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void growsWithinTwoZonesAfterTheRepairDelayAndMovesBackWhenTheZoneReturns() {
+        createCluster(42, 6, 3);
+        setZoneDowntime(REPAIR_AFTER_SECONDS);
+        runToCompletion();
+        assertThat(listAllReplicas()).hasSize(42).doesNotContainAnyElementsOf(downtimeByNodeId.keySet());
+        assertThat(GroupRedundancy.countZoneDependentGroups(new Topology(state)))
+                .isEqualTo(7);
+
+        downtimeByNodeId.clear();
+        runToCompletion();
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void rebalanceAdoptsZones() {
+        createCluster(24, 6, 1);
+        IntStream.range(0, 6)
+                .forEach(index -> applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(index, 6, 3))));
+        assertThat(planStep()).isFalse();
+
+        applyRequest(CatalogRequest.newBuilder().setStartRebalance(true));
+        runToCompletion();
+
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void convergesAfterRandomFailuresAndDecommissions() {
+        for (int seed = 0; seed < 100; seed++) {
+            var random = new Random(seed);
+            int nodeCount = random.nextInt(15, 30);
+            createCluster(nodeCount, 6, seed % 2 == 0 ? 1 : 3);
+            decommissionNode(random.nextInt(nodeCount));
+            for (int step = 0; step < 30; step++) {
+                switch (random.nextInt(6)) {
+                    case 0 -> downtimeByNodeId.clear();
+                    case 1 -> setZoneDowntime(random.nextInt(1, 2 * REPAIR_AFTER_SECONDS));
+                    case 2, 3 -> setDowntime(REPAIR_AFTER_SECONDS, random.nextInt(nodeCount));
+                    default -> completeChanges();
+                }
+                planStep();
+            }
+            downtimeByNodeId.clear();
+            applyRequest(CatalogRequest.newBuilder().setStartRebalance(true));
+            runToCompletion();
+
+            var topology = new Topology(state);
+            assertThat(state.getMembersList()).as("seed=%d", seed).hasSize(nodeCount - 1);
+            assertThat(state.getGroupsList())
+                    .as("seed=%d", seed)
+                    .extracting(Quorums::fromGroup)
+                    .containsOnly(Quorums.getDefault(state.getMembersList()));
+            assertThat(GroupRedundancy.countRackDependentGroups(topology))
+                    .as("seed=%d", seed)
+                    .isZero();
+            assertThat(GroupRedundancy.countZoneDependentGroups(topology))
+                    .as("seed=%d", seed)
+                    .isZero();
+        }
+    }
+
+    private void assertSurvivesAnyZone() {
+        assertThat(state.getGroupsList()).extracting(Quorums::fromGroup).containsOnly(new Quorums(6, 4, 3));
+        assertThat(GroupRedundancy.countZoneDependentGroups(new Topology(state)))
+                .isZero();
+        assertThat(state.getShrunkGroupIdsList()).isEmpty();
+    }
+
+    private void createCluster(int nodeCount, int rackCount, int zoneCount) {
+        List<Member> members = IntStream.range(0, nodeCount)
+                .mapToObj(index -> createNode(index, rackCount, zoneCount))
+                .toList();
+        state = ClusterState.newBuilder()
+                .setEpoch(1)
+                .setRepairAfterMillis(REPAIR_AFTER_SECONDS * 1_000L)
+                .addAllMembers(members)
+                .addAllGroups(ReplicaPlacement.createGroups(members))
+                .build();
+        startGroups();
+    }
+
+    private static Member createNode(int index, int rackCount, int zoneCount) {
+        return TestCluster.createMember("intake-" + index, NodeRole.INTAKE, index % rackCount).toBuilder()
+                .setZone(index % rackCount % zoneCount)
+                .build();
+    }
+
+    private void startGroups() {
+        state = state.toBuilder()
+                .clearEmptyGroupIds()
+                .clearStartedGroupIds()
+                .addAllStartedGroupIds(
+                        state.getGroupsList().stream().map(ReplicaGroup::getId).toList())
+                .build();
+    }
+
+    private void applyRequest(CatalogRequest.Builder request) {
+        state = TopologyChanges.apply(state, request.build());
+    }
+
+    private void decommissionNode(int index) {
+        applyRequest(CatalogRequest.newBuilder()
+                .setSetDecommissioning(SetDecommissioning.newBuilder()
+                        .setNodeId("intake-" + index)
+                        .setDecommissioning(true)));
+    }
+
+    private void setDowntime(int seconds, int... nodeIndexes) {
+        IntStream.of(nodeIndexes)
+                .forEach(index -> downtimeByNodeId.put("intake-" + index, Duration.ofSeconds(seconds)));
+    }
+
+    private void setZoneDowntime(int seconds) {
+        state.getMembersList().stream()
+                .filter(node -> node.getZone() == 1)
+                .forEach(node -> downtimeByNodeId.put(node.getId(), Duration.ofSeconds(seconds)));
+    }
+
+    /** Returns whether the topology changed. */
+    private boolean planStep() {
+        Map<String, IntakeHealth> replyByNodeId = new HashMap<>();
+        IntakeHealth readyReply = IntakeHealth.newBuilder()
+                .setIsReady(true)
+                .addAllReadyGroupIds(state.getStartedGroupIdsList())
+                .build();
+        state.getMembersList().forEach(node -> replyByNodeId.put(node.getId(), readyReply));
+        recoveringNodeIds.forEach(nodeId -> replyByNodeId.put(nodeId, IntakeHealth.getDefaultInstance()));
+        replyByNodeId.keySet().removeAll(downtimeByNodeId.keySet());
+        Optional<ClusterState> next = new PlacementPlanner(
+                        new Topology(state), new FleetHealth(replyByNodeId, downtimeByNodeId, fullNodeIds))
+                .planNextTopology(/* mayEndRebalance= */ true);
+        state = next.orElse(state);
+        return next.isPresent();
+    }
+
+    private void completeChanges() {
+        state = state.toBuilder()
+                .clearGroups()
+                .addAllGroups(state.getGroupsList().stream()
+                        .map(group -> group.hasChange() ? GroupChanges.completeChange(group) : group)
+                        .toList())
+                .build();
+    }
+
+    private void runToCompletion() {
+        completeChanges();
+        for (int stepCount = 0; planStep(); stepCount++) {
+            assertThat(stepCount).isLessThan(100);
+            completeChanges();
+        }
+    }
+
+    private List<String> listAllReplicas() {
+        return state.getGroupsList().stream()
+                .flatMap(group -> group.getReplicasList().stream())
+                .toList();
+    }
+
+    private static List<String> listJoiningMembers(ReplicaGroup group) {
+        return group.getReplicasList().stream()
+                .filter(nodeId -> GroupChanges.isJoining(group, nodeId))
+                .toList();
+    }
+}

@@ -1,0 +1,56 @@
+package io.shunt.protocol;
+
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/** Measures the redundancy of replica groups, for the status and for the catalog leader's metrics. */
+public final class GroupRedundancy {
+    private GroupRedundancy() {}
+
+    /** Returns the groups that have a pending change, have shrunk after a zone's loss, or have a member that fails {@code isServing}. */
+    public static List<ReplicaGroup> listUnderReplicatedGroups(
+            Topology topology, BiPredicate<String, ReplicaGroup> isServing) {
+        return topology.getState().getGroupsList().stream()
+                .filter(group -> group.hasChange()
+                        || topology.getState().getShrunkGroupIdsList().contains(group.getId())
+                        || !group.getReplicasList().stream().allMatch(nodeId -> isServing.test(nodeId, group)))
+                .toList();
+    }
+
+    /** Counts the groups that would lack a quorum without one of their racks. */
+    public static int countRackDependentGroups(Topology topology) {
+        return countDependentGroups(topology, Member::getRack);
+    }
+
+    /** Counts the groups that would lack a quorum without one of their zones. It is 0 in a cluster with one zone. */
+    public static int countZoneDependentGroups(Topology topology) {
+        long zoneCount = topology.getMembers(NodeRole.INTAKE).stream()
+                .map(Member::getZone)
+                .distinct()
+                .count();
+        return zoneCount > 1 ? countDependentGroups(topology, Member::getZone) : 0;
+    }
+
+    private static int countDependentGroups(Topology topology, Function<Member, Integer> getDomain) {
+        int groupCount = 0;
+        for (ReplicaGroup group : topology.getState().getGroupsList()) {
+            Quorums quorums = Quorums.fromGroup(group);
+            int spareCount = quorums.replicaCount() - Math.max(quorums.writeQuorum(), quorums.readQuorum());
+            List<Integer> domains = group.getReplicasList().stream()
+                    .map(topology::findMember)
+                    .filter(Objects::nonNull)
+                    .map(getDomain)
+                    .toList();
+            if (domains.stream().anyMatch(domain -> Collections.frequency(domains, domain) > spareCount)) {
+                groupCount++;
+            }
+        }
+        return groupCount;
+    }
+}

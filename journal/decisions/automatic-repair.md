@@ -1,0 +1,52 @@
+# Automatic repair, and the layout for zones
+
+## Problem
+
+Nothing replaced a dead intake node. In `node-loss`, which kills four of ten racks in turn, 0.3.0 missed 41% of the sweeps and left 30% of the stores unconfirmed.
+
+## Who decides that a node has failed
+
+| Option | Outcome |
+| --- | --- |
+| The leader probes | Not built: a leader with broken links would replace healthy nodes |
+| Every coordinator reports every node | Not built: the messages grow with the square of the fleet |
+| The coordinators' health from queries | Not built: it reacts to slow nodes, which must start no copy |
+| The leader assigns each node to two coordinators, every second | Chosen. Four messages a second for each intake node. An unreachable node moves to other coordinators in each round |
+
+Downtime counts failed rounds instead of elapsed time, so a paused leader adds none. The planner is a pure function of the topology and the
+health, and each pending operation is a field of the topology. Resuming after a change of leader therefore needs no code.
+
+## Layout
+
+Computed over all pairs and triples of 20 racks with 400 intake nodes, rack r in zone r mod 3, by a script that repeats the greedy selection of `ReplicaPlacement`.
+Each cell has the share of failures that break some group, and in brackets the mean share of groups that they break. The random layouts are one draw each.
+
+| N, W, R | Layout | Sets of racks | Two racks stop writes | Three stop writes | Three stop sweeps | Groups without writes after the worst zone's loss |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4, 3, 2 | Greedy | 5 | 15.8% (20%) | 43.9% (20%) | 1.8% (20%) | 40% |
+| 4, 3, 2 | Random | 99 | 91.6% (3%) | 100% (9%) | 27.3% (1%) | 43% |
+| 5, 3, 3 | Greedy | 4 | 0 | 3.5% (25%) | 3.5% (25%) | 0 |
+| 5, 3, 3 | Random | 79 | 0 | 47.4% (2%) | 47.4% (2%) | 0 |
+| 6, 4, 3 | Greedy | 21 | 0 | 24.6% (7%) | 0 | 0 |
+| 6, 4, 3 | Random | 70 | 0 | 66.8% (3%) | 0 | 0 |
+
+Few sets of racks looked like a defect, but the expected number of broken groups is the same in both layouts, and one broken group fails every wide sweep.
+So the greedy layout stays. Zones get 6, 4, 3: no three racks stop a sweep, and a zone's loss leaves four members. 5, 3, 3 was not run.
+A repair selects by spread and load, so it adds sets of racks, and a rebalance does not merge them again.
+
+## Results
+
+One simulated run of each, with calibrated costs and no violation:
+
+| Workload | Screens missed | Sweeps missed | Stores unconfirmed |
+| --- | --- | --- | --- |
+| `node-loss` | 0 of 240,352 | 0 of 13,060 | 0.04% |
+| `zone-loss`, 8,000 scans/s | 0 of 600,299 | 22%, and 42% in `two_zones` | 0.10% |
+
+Of those 3,324 missed sweeps, 3,318 were refusals, which began before the zone's loss for lack of worker capacity.
+
+## What failed
+
+- The first decommission stopped the whole cluster. Witnesses took a topology without one of their recorded intake nodes for another history.
+- A closed station still accepted stores on an idle coordinator, which checked them against its last pin. The virtual-clock test had traffic, and passed; real processes showed it.
+- Found by reading: a new station preferred the nodes without replicas, which after a repair are the dead ones. Adding a decommissioned id again marked its station's group as empty, which sweeps skip.
