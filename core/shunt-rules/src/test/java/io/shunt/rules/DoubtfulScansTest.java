@@ -9,6 +9,7 @@ import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveMatcher;
+import io.shunt.testkit.KnownIssue;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,6 +186,32 @@ class DoubtfulScansTest {
         return random.ints(random.nextInt(1, maxPieceCount + 1), 0, choices.length)
                 .mapToObj(index -> choices[index])
                 .collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PARTY | Mörvik | M??rvik
+            PARTY | Mörvik | mã¶rvik
+            PARTY | Mörvik | M=C3=B6rvik
+            PARTY | Mörvik | M&oumlrvik
+            KEYWORD | rhino horn | rhino_x000D_horn
+            PARTY | Quorvane Metals (QMT | Quorvane Metals
+            PARTY | Quorvane Metals "QMT" | Quorvane Metals
+            PARTY | Quorvane Precision Machinery Manufacturing Company | The Quorvane Precision Machinery Ma
+            PARTY | Sondervik Industrieanlagen und Zubehör Handel | Sondervik Industrieanlagen und ZubehÃ
+            """)
+    void matchesOtherDamagedAndShortenedText(RuleField field, String item, String text) {
+        boolean isMatch = matches(field, item, text);
+
+        KnownIssue.expectFailure("isMatch", () -> assertThat(isMatch).as("isMatch").isTrue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UN3480 Cl.9", "UN3480-9", "UN3480 [9]"})
+    void ignoresAHazardClassAfterOtherPunctuation(String text) {
+        boolean isMatch = matches(RuleField.UN_NUMBER, "UN0009", text);
+
+        KnownIssue.expectFailure("isMatch", () -> assertThat(isMatch).as("isMatch").isFalse());
     }
 
     private static boolean matches(RuleField field, String item, String text) {
