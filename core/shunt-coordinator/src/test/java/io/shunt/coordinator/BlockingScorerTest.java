@@ -1,28 +1,28 @@
 package io.shunt.coordinator;
 
-import io.shunt.protocol.runtime.Processor;
-import io.shunt.testkit.KnownIssue;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Queue;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.runtime.Processor;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockingScorerTest {
     private static final int WARM_UP_SCREEN_COUNT = 100;
     private static final int UNLIMITED = Integer.MAX_VALUE;
-private static final int SCREEN_COUNT = 300;
+    private static final int SCREEN_COUNT = 300;
     private static final int SCANS_PER_SCREEN = 16;
 
     @ParameterizedTest
@@ -38,17 +38,22 @@ private static final int SCREEN_COUNT = 300;
     }
 
     /** The capacity is 17,000 scans/s. */
-@ParameterizedTest
-@ValueSource(ints = {5_000, 12_000})
-void answersEveryScreenWhileEveryRowWaits(int scansPerSecond) {
-assertThat(measureScanRates(ScorerLimits.UNDECLARED, UNLIMITED, scansPerSecond, 150)).isEqualTo(Map.of("", scansPerSecond));
-}
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 12_000})
+    void answersEveryScreenWhileEveryRowWaits(int scansPerSecond) {
+        assertThat(measureScanRates(ScorerLimits.UNDECLARED, UNLIMITED, scansPerSecond, 150))
+                .isEqualTo(Map.of("", scansPerSecond));
+    }
 
-/** Known issue. See journal/decisions/scorer-batches.md. */
-@Test
-void answersEveryScreenBelowTheCapacityOfAConnectionPool() {
-assertThat(measureScanRates(new ScorerLimits(4, 1), 4, 700, 500)).containsOnlyKeys("");
-KnownIssue.expectFailure("outcomes", () -> assertThat(measureScanRates(ScorerLimits.UNDECLARED, 4, 700, 500)).as("outcomes").containsOnlyKeys(""));
+    /** Known issue. See journal/decisions/scorer-batches.md. */
+    @Test
+    void answersEveryScreenBelowTheCapacityOfAConnectionPool() {
+        assertThat(measureScanRates(new ScorerLimits(4, 1), 4, 700, 500)).containsOnlyKeys("");
+        KnownIssue.expectFailure(
+                "outcomes",
+                () -> assertThat(measureScanRates(ScorerLimits.UNDECLARED, 4, 700, 500))
+                        .as("outcomes")
+                        .containsOnlyKeys(""));
     }
 
     /** Eight workers with six calls of 30 ms each score 1,600 scans/s. */
@@ -61,17 +66,19 @@ KnownIssue.expectFailure("outcomes", () -> assertThat(measureScanRates(ScorerLim
     }
 
     /** Offers screens of four scans to a scorer that waits 30 ms, and counts the scans of the third second by error code. */
-    private static Map<String, Integer> measureScanRates(ScorerLimits limits, int connectionCount, int scansPerSecond, int deadlineMs) {
+    private static Map<String, Integer> measureScanRates(
+            ScorerLimits limits, int connectionCount, int scansPerSecond, int deadlineMs) {
         var cluster = new TestCluster(1, "adaptive", Map.of(), 20_000);
         cluster.scorerLimits = limits;
         Map<Processor, Queue<Long>> releaseNanosByWorker = new HashMap<>();
-cluster.beforeScoring = (_, processor) -> {
-long nowNanos = cluster.scheduler.nanoTime();
-Queue<Long> releaseNanos = releaseNanosByWorker.computeIfAbsent(processor, _ -> new ArrayDeque<>());
-long endNanos = Math.max(nowNanos, releaseNanos.size() < connectionCount ? 0 : releaseNanos.remove()) + MILLISECONDS.toNanos(30);
-releaseNanos.add(endNanos);
-processor.sleep(endNanos - nowNanos);
-};
+        cluster.beforeScoring = (_, processor) -> {
+            long nowNanos = cluster.scheduler.nanoTime();
+            Queue<Long> releaseNanos = releaseNanosByWorker.computeIfAbsent(processor, _ -> new ArrayDeque<>());
+            long endNanos = Math.max(nowNanos, releaseNanos.size() < connectionCount ? 0 : releaseNanos.remove())
+                    + MILLISECONDS.toNanos(30);
+            releaseNanos.add(endNanos);
+            processor.sleep(endNanos - nowNanos);
+        };
         var scans = TestCluster.createScans(3 * scansPerSecond);
         List<Long> requestIds = new ArrayList<>();
         for (int start = 0; start < scans.size(); start += 4) {

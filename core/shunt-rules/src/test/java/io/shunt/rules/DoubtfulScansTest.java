@@ -203,7 +203,8 @@ class DoubtfulScansTest {
     void matchesOtherDamagedAndShortenedText(RuleField field, String item, String text) {
         boolean isMatch = matches(field, item, text);
 
-        KnownIssue.expectFailure("isMatch", () -> assertThat(isMatch).as("isMatch").isTrue());
+        KnownIssue.expectFailure(
+                "isMatch", () -> assertThat(isMatch).as("isMatch").isTrue());
     }
 
     @ParameterizedTest
@@ -211,7 +212,8 @@ class DoubtfulScansTest {
     void ignoresAHazardClassAfterOtherPunctuation(String text) {
         boolean isMatch = matches(RuleField.UN_NUMBER, "UN0009", text);
 
-        KnownIssue.expectFailure("isMatch", () -> assertThat(isMatch).as("isMatch").isFalse());
+        KnownIssue.expectFailure(
+                "isMatch", () -> assertThat(isMatch).as("isMatch").isFalse());
     }
 
     private static boolean matches(RuleField field, String item, String text) {

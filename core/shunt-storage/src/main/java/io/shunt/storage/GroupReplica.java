@@ -20,8 +20,6 @@ import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.WriteAck;
-import io.shunt.storage.retention.RetentionWindow;
-import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
 import java.util.HashSet;
@@ -384,7 +382,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     }
 
     void onReply(String peerId, RepairReply reply) {
-        if (learnStatus(peerId, reply.getGroupEpoch(), reply.getStatus()) && incarnations.isEchoedBy(reply.getStatus())) {
+        if (learnStatus(peerId, reply.getGroupEpoch(), reply.getStatus())
+                && incarnations.isEchoedBy(reply.getStatus())) {
             recovery.recordRegistration(peerId, reply.getSuspect());
             merges.onReply(peerId, reply);
             advance();
@@ -432,7 +431,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         } else if (!merges.isRunning()) {
             boolean lostRows = loss.hasLostRows() && !loss.isLossAccepted();
             if (origin == Origin.ADDED
-                    || (recovery.isComplete(lostRows, loop.nanoTime()) && loss.tryInheritWatermark(recovery, lostRows))) {
+                    || (recovery.isComplete(lostRows, loop.nanoTime())
+                            && loss.tryInheritWatermark(recovery, lostRows))) {
                 finishRecovery();
             } else {
                 startMerge(peerId -> recovery.needsMerge(peerId, lostRows), Merge.Scope.RECOVERY);
@@ -441,7 +441,9 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     }
 
     private void continueServing() {
-        if (state == ReplicaState.SERVING_FROM_MEMORY && !loss.tryClearLoss() && !store.state.hasLostRows(group.getId())) {
+        if (state == ReplicaState.SERVING_FROM_MEMORY
+                && !loss.tryClearLoss()
+                && !store.state.hasLostRows(group.getId())) {
             state = ReplicaState.SERVING;
         }
         if (store.writer.getFailure() == null) {

@@ -1,8 +1,8 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.storage.store.DurableState;
@@ -126,7 +126,9 @@ final class IncarnationTracker {
      * @param isLate whether the replica has recovered since
      */
     void learnMissingCommit(long commitIncarnation, boolean isLate) {
-        if (rollbacks.getOwnIncarnation() >= commitIncarnation || !(history.isRestoredIncarnation(commitIncarnation) || (isLate && history.precedesOwnHistory(commitIncarnation)))) {
+        if (rollbacks.getOwnIncarnation() >= commitIncarnation
+                || !(history.isRestoredIncarnation(commitIncarnation)
+                        || (isLate && history.precedesOwnHistory(commitIncarnation)))) {
             return;
         }
         LOG.warn("This disk was older than what the node last acknowledged for group {}", groupId);

@@ -152,7 +152,9 @@ final class RollbackDetector {
             GroupProgress progress = getGroupProgress(reply, replica);
             if (progress.getIncarnation() >= witnessedIncarnation
                     && progress.getLogPosition() > store.getStartPosition()) {
-                incarnations.learnMissingCommit(progress.getIncarnation(), /* isLate= */ replica.getState().isServing());
+                incarnations.learnMissingCommit(
+                        progress.getIncarnation(),
+                        /* isLate= */ replica.getState().isServing());
             } else {
                 incarnations.checkEarlierCommit(progress.getIncarnation(), progress.getLogPosition());
             }

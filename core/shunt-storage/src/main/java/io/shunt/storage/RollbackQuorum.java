@@ -1,10 +1,10 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.wire.GroupProgress;
-import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.protocol.wire.GroupChange;
+import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.GroupState;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.protocol.wire.RollbackState;
 import io.shunt.protocol.wire.UnverifiedStart;
 import java.util.ArrayList;
@@ -110,7 +110,8 @@ public final class RollbackQuorum {
                     index < Integer.SIZE && (stored.getMergedPeers() & (1 << index)) != 0);
         }
         for (int index = 0; index < stored.getPeerLogPositionsCount(); index++) {
-            start.logPositionByPeerId.put(IncarnationHistory.getNodeId(state, index), stored.getPeerLogPositions(index));
+            start.logPositionByPeerId.put(
+                    IncarnationHistory.getNodeId(state, index), stored.getPeerLogPositions(index));
         }
         return start;
     }
@@ -131,7 +132,8 @@ public final class RollbackQuorum {
         long mergedPeers = 0;
         for (String nodeId : history.getNodeIds()) {
             mergedPeers |= start.mergedPeerIds.contains(nodeId) ? 1L << stored.getIncarnationCountersCount() : 0;
-            stored.addIncarnationCounters(start.counterByNodeId.getOrDefault(nodeId, 0)).addPeerLogPositions(start.getPeerLogPosition(nodeId));
+            stored.addIncarnationCounters(start.counterByNodeId.getOrDefault(nodeId, 0))
+                    .addPeerLogPositions(start.getPeerLogPosition(nodeId));
         }
         return stored.setMergedPeers((int) mergedPeers).build();
     }
@@ -219,7 +221,8 @@ public final class RollbackQuorum {
     void recordPeerStatus(String peerId, ReplicaStatus status) {
         incarnationByPeerId.put(peerId, status.getRolledBackIncarnation());
         for (Start start : starts) {
-            long logPosition = status.getStartPositionByCounterOrDefault(start.counterByNodeId.getOrDefault(peerId, 0), UNKNOWN_POSITION);
+            long logPosition = status.getStartPositionByCounterOrDefault(
+                    start.counterByNodeId.getOrDefault(peerId, 0), UNKNOWN_POSITION);
             if (logPosition != start.getPeerLogPosition(peerId)) {
                 start.logPositionByPeerId.put(peerId, logPosition);
                 start.rolledBackPeerIds.remove(peerId);
@@ -235,7 +238,9 @@ public final class RollbackQuorum {
     void recordPeerCommit(String peerId, GroupProgress commit) {
         for (Start start : starts) {
             long logPosition = start.getPeerLogPosition(peerId);
-            if (start.hasIncarnation(peerId, commit.getIncarnation()) && logPosition != UNKNOWN_POSITION && logPosition < commit.getLogPosition()) {
+            if (start.hasIncarnation(peerId, commit.getIncarnation())
+                    && logPosition != UNKNOWN_POSITION
+                    && logPosition < commit.getLogPosition()) {
                 start.rolledBackPeerIds.add(peerId);
             }
         }
@@ -342,8 +347,9 @@ public final class RollbackQuorum {
 
     /** The rollback of another incarnation is a separate fault. */
     private boolean isRolledBack(Start start, String nodeId) {
-        return start.rolledBackPeerIds.contains(nodeId) || start.hasIncarnation(
-                nodeId, nodeId.equals(ownId) ? ownIncarnation : incarnationByPeerId.getOrDefault(nodeId, 0L));
+        return start.rolledBackPeerIds.contains(nodeId)
+                || start.hasIncarnation(
+                        nodeId, nodeId.equals(ownId) ? ownIncarnation : incarnationByPeerId.getOrDefault(nodeId, 0L));
     }
 
     private static int getCounter(long incarnation) {

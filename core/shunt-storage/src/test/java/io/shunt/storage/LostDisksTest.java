@@ -277,7 +277,8 @@ class LostDisksTest {
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
-        assertThat(new StateFiles(cluster.get(0).disk).read()).allMatch(state -> state.getGroups(0).getLostRows());
+        assertThat(new StateFiles(cluster.get(0).disk).read())
+                .allMatch(state -> state.getGroups(0).getLostRows());
     }
 
     @Test

@@ -52,8 +52,10 @@ public final class NodeSelector {
         boolean needsScorer =
                 fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);
         // Calls that contend inside a scorer wait longer as the window grows, so the deadline bounds it. A join is
-// exempt, or less urgent scoring would keep its window full.
-long scoreWaitNanos = fragment.getScorerCount() == 0 ? model.getScoreWaitNanos() : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
+        // exempt, or less urgent scoring would keep its window full.
+        long scoreWaitNanos = fragment.getScorerCount() == 0
+                ? model.getScoreWaitNanos()
+                : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
         List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;

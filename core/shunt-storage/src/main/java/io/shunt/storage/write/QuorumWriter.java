@@ -226,7 +226,8 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         ReplicaLink link = linkByNodeId.get(sender.getId());
         if (envelope.getStorage().hasProgressQuery()) {
-            AcknowledgedProgress progress = link == null ? AcknowledgedProgress.getDefaultInstance() : describeProgress(link);
+            AcknowledgedProgress progress =
+                    link == null ? AcknowledgedProgress.getDefaultInstance() : describeProgress(link);
             sender.send(Envelope.newBuilder()
                     .setStorage(StorageMessage.newBuilder().setAcknowledgedProgress(progress))
                     .build());
@@ -266,7 +267,8 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private AcknowledgedProgress describeProgress(ReplicaLink link) {
         List<DiskProgress> connections = link.listAcknowledgedProgress();
-        AcknowledgedProgress.Builder progress = AcknowledgedProgress.newBuilder().addAllConnections(connections);
+        AcknowledgedProgress.Builder progress =
+                AcknowledgedProgress.newBuilder().addAllConnections(connections);
         if (!connections.isEmpty()) {
             stationByName.values().stream()
                     .filter(station -> station.route().links.contains(link))

@@ -1,12 +1,9 @@
 package io.shunt.storage.write;
 
-import java.util.List;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.Peer;
-import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
@@ -15,9 +12,11 @@ import io.shunt.protocol.wire.WriteRequest;
 import io.shunt.storage.ProgressWitness;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's queue to one intake node. It limits the retries to a silent node to one probe at a time. */
@@ -80,7 +79,10 @@ public final class ReplicaLink {
     List<DiskProgress> listAcknowledgedProgress() {
         return Stream.of(takenProgressByGroupId, progressByGroupId)
                 .filter(progress -> !progress.isEmpty())
-                .map(progress -> DiskProgress.newBuilder().setNodeId(peer.getId()).putAllProgressByGroupId(progress).build())
+                .map(progress -> DiskProgress.newBuilder()
+                        .setNodeId(peer.getId())
+                        .putAllProgressByGroupId(progress)
+                        .build())
                 .toList();
     }
 
