@@ -89,7 +89,7 @@ class ChangeResolverTest {
         publishChange(change);
         publishChange(RuleChange.revertVersion(2));
 
-        assertThat(confirmConflict(change, "version 3 by admin changed \"ivory\", \"horn\""))
+        assertThat(confirmConflict(change, "version 3 by admin changed \"horn\", \"ivory\""))
                 .containsExactly(TUSK);
     }
 
