@@ -35,9 +35,9 @@ import io.shunt.query.QueryEngine;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.ClientRequest;
-import io.shunt.query.execution.DecisionRecorder;
-import io.shunt.query.execution.DeltaService;
 import io.shunt.query.execution.QueryObserver;
+import io.shunt.query.execution.delta.DeltaService;
+import io.shunt.query.execution.result.DecisionRecorder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

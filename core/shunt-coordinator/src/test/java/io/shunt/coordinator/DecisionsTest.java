@@ -17,7 +17,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.HashSet;

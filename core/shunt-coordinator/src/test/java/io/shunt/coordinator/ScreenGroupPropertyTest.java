@@ -13,7 +13,7 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.ScreenQuery;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

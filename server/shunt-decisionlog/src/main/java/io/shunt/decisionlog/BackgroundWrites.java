@@ -5,7 +5,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

@@ -2,7 +2,7 @@ package io.shunt.decisionlog;
 
 import io.shunt.json.JsonBuffer;
 import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;

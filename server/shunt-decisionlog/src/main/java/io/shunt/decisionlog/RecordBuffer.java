@@ -3,7 +3,7 @@ package io.shunt.decisionlog;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -10,7 +10,7 @@ import io.shunt.json.ResultJson;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.ScanRecord;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;

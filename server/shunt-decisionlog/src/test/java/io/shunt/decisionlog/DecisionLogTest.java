@@ -13,7 +13,7 @@ import io.shunt.json.JsonOutput;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.SimulatedNetwork;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.EncodedScan;
-import io.shunt.query.execution.Decisions;
+import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.plan.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.Collections;

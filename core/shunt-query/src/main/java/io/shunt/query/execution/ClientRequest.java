@@ -35,16 +35,16 @@ public record ClientRequest(
         return deadlineNanos - getTimeoutNanos();
     }
 
-    boolean hasGrantIn(Topology topology) {
+    public boolean hasGrantIn(Topology topology) {
         return topology.findGrant(requireNonNull(key.client().getTokenHash())) != null;
     }
 
     /** Throws {@code UNAUTHENTICATED} if {@code topology} lacks the client's token. */
-    void checkToken(Topology topology) {
+    public void checkToken(Topology topology) {
         Tokens.requireGrant(topology, requireNonNull(key.client().getTokenHash()));
     }
 
-    void send(ClientMessage.Builder reply) {
+    public void send(ClientMessage.Builder reply) {
         key.client()
                 .send(Envelope.newBuilder()
                         .setClient(reply.setStatus(status.get()))

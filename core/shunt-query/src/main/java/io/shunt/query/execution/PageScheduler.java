@@ -10,7 +10,7 @@ import java.util.Queue;
  * Runs the further pages of large requests and results, earliest deadline first. The number in one iteration of the event
  * loop is bounded, because a small screen needs several iterations, however many large requests are running.
  */
-final class PageScheduler {
+public final class PageScheduler {
     private static final int MAX_PAGES_PER_ITERATION = 4;
 
     private final EventLoop loop;
@@ -26,7 +26,7 @@ final class PageScheduler {
     }
 
     /** Runs {@code step}, which handles one page of {@code request}, in a later iteration. A query that ends must cancel it, or the queue would retain its rows. */
-    Cancellable schedulePage(ClientRequest request, Runnable step) {
+    public Cancellable schedulePage(ClientRequest request, Runnable step) {
         var page = new Page(request.deadlineNanos(), nextSequence++, step);
         pages.add(page);
         scheduleRuns();

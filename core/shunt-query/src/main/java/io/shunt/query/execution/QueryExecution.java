@@ -16,6 +16,14 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.result.Aggregation;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.query.execution.result.ResultSender;
+import io.shunt.query.execution.sweep.PartSubscription;
+import io.shunt.query.execution.task.RemoteTask;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.execution.trace.RequestTimeline;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Snapshot;
 import java.util.List;
@@ -26,16 +34,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request for a screen, a sweep or a part of a sweep. It ends once: with a complete result, a failure or a cancellation. */
-public abstract sealed class QueryExecution implements EndedQuery
-        permits ScreenExecution, SweepExecution, PartSubscription {
+public abstract class QueryExecution implements EndedQuery {
     private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
     private static final Failure CANCELLED =
             Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client cancelled the request");
     /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
 
-    final ClientRequest request;
-    final QueryTracker tracker;
+    public final ClientRequest request;
+    public final QueryTracker tracker;
     /** The position in the tracker's {@link TickSchedule}. */
     int tickIndex;
 
@@ -48,7 +55,7 @@ public abstract sealed class QueryExecution implements EndedQuery
     private @Nullable ResultSender sender;
     private @Nullable Failure failure;
 
-    QueryExecution(ClientRequest request, QueryTracker tracker) {
+    public QueryExecution(ClientRequest request, QueryTracker tracker) {
         this.request = request;
         this.tracker = tracker;
         long requestedId = request.message().hasSweep()
@@ -60,28 +67,28 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     /** May throw {@link ShuntException}, as may {@link #onTick}. */
-    abstract void start(long nowNanos);
+    protected abstract void start(long nowNanos);
 
-    abstract void onTick(long nowNanos);
+    protected abstract void onTick(long nowNanos);
 
-    abstract void onEnded(long nowNanos);
+    protected abstract void onEnded(long nowNanos);
 
     /** Returns the failure of a pinned query whose deadline has passed. */
-    abstract Failure describeDelay();
+    protected abstract Failure describeDelay();
 
     /** Returns null until the query is planned. */
-    abstract @Nullable Plan findPlan();
+    public abstract @Nullable Plan findPlan();
 
     /** Returns null unless the query's rows are on this coordinator. */
-    abstract @Nullable RowPipeline findPipeline();
+    protected abstract @Nullable RowPipeline findPipeline();
 
     /** Adds the revisions and attempts to {@code trace}. */
-    abstract void writeHistory(QueryTrace.Builder trace, long nowNanos);
+    protected abstract void writeHistory(QueryTrace.Builder trace, long nowNanos);
 
     /** Returns null if the timelines of other requests explain this one's. */
-    abstract @Nullable RequestTimeline buildTimeline();
+    protected abstract @Nullable RequestTimeline buildTimeline();
 
-    static Failure toFailure(RuntimeException exception) {
+    public static Failure toFailure(RuntimeException exception) {
         if (exception instanceof ShuntException refusal) {
             return Failures.fromException(refusal);
         }
@@ -90,7 +97,7 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     /** Applies one event. An exception fails this query and no other. */
-    final void runStep(Runnable step) {
+    public final void runStep(Runnable step) {
         try {
             if (!isEnded()) {
                 step.run();
@@ -111,7 +118,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         }
     }
 
-    final void runTick(long nowNanos) {
+    public final void runTick(long nowNanos) {
         try {
             if (!isEnded()) {
                 onTick(nowNanos);
@@ -122,7 +129,7 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     /** Omits the ticks before {@code timeNanos}, but none at which a timeout or a progress report may be due. */
-    final void skipTicksUntil(long timeNanos) {
+    public final void skipTicksUntil(long timeNanos) {
         long remainingNanos = request.deadlineNanos() - request.arrivalNanos();
         long intervalNanos = MICROSECONDS.toNanos(request.message().getProgressIntervalMicros());
         long firstTickNanos = Math.min(
@@ -132,7 +139,7 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     /** Passes the next pin to {@code step}, unless the catalog has no rule version. */
-    final void requestPin(PinRounds pins, Consumer<Pin> step) {
+    public final void requestPin(PinRounds pins, Consumer<Pin> step) {
         pinRequest.cancel();
         pinRequest = pins.add(new PinReceiver(step));
     }
@@ -165,11 +172,11 @@ public abstract sealed class QueryExecution implements EndedQuery
         }
     }
 
-    void checkToken(Pin pin) {
+    public void checkToken(Pin pin) {
         request.checkToken(pin.topology());
     }
 
-    final void recordPinned() {
+    public final void recordPinned() {
         pinnedNanos = Math.min(pinnedNanos, nanoTime());
     }
 
@@ -177,7 +184,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         return pinnedNanos != RequestTimeline.NOT_REACHED;
     }
 
-    final long nanoTime() {
+    public final long nanoTime() {
         return tracker.getLoop().nanoTime();
     }
 
@@ -205,7 +212,7 @@ public abstract sealed class QueryExecution implements EndedQuery
                         || tracker.getConfig().isFailureDue(request.arrivalNanos(), request.deadlineNanos(), nowNanos));
     }
 
-    final void sendProgress(long nowNanos) {
+    public final void sendProgress(long nowNanos) {
         progressSentNanos = nowNanos;
         request.send(ClientMessage.newBuilder()
                 .setProgress(Progress.newBuilder()
@@ -216,16 +223,16 @@ public abstract sealed class QueryExecution implements EndedQuery
     }
 
     /** Returns how many stored scans the query is known to have read. */
-    long getReadRowCount() {
+    protected long getReadRowCount() {
         return 0;
     }
 
-    List<String> listPartCoordinators() {
+    protected List<String> listPartCoordinators() {
         return List.of();
     }
 
     /** Sends a result, in place of any that is being sent. {@code summary} has the fields that are particular to the query. */
-    final void respond(ResultSummary.Builder summary, Aggregation aggregation) {
+    public final void respond(ResultSummary.Builder summary, Aggregation aggregation) {
         finishedNanos = nanoTime();
         Snapshot snapshot = requireNonNull(findPlan()).getSnapshot();
         summary.setQueryId(queryId)
@@ -242,31 +249,31 @@ public abstract sealed class QueryExecution implements EndedQuery
         sender.sendPages();
     }
 
-    final void expire() {
+    public final void expire() {
         fail(describeTimeout(nanoTime()));
     }
 
-    final void onResultSent() {
+    public final void onResultSent() {
         end(null);
     }
 
-    final void stopResponding() {
+    public final void stopResponding() {
         if (sender != null) {
             sender.cancel();
             sender = null;
         }
     }
 
-    final boolean isResponding() {
+    public final boolean isResponding() {
         return sender != null;
     }
 
     /** Returns the failure that the client gets for {@code cause}. */
-    Failure translateFailure(Failure cause) {
+    protected Failure translateFailure(Failure cause) {
         return cause;
     }
 
-    final void fail(Failure cause) {
+    public final void fail(Failure cause) {
         if (!isEnded()) {
             Failure newFailure = translateFailure(cause);
             if (isPinned()) {
@@ -317,7 +324,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         return sender == null ? describeDelay() : Failures.create(ErrorCode.DEADLINE_EXCEEDED, sender.describeDelay());
     }
 
-    final RequestTimeline buildTimeline(@Nullable RemoteTask awaitedTask) {
+    public final RequestTimeline buildTimeline(@Nullable RemoteTask awaitedTask) {
         RowPipeline pipeline = findPipeline();
         return new RequestTimeline(
                 request.message(),
@@ -333,7 +340,7 @@ public abstract sealed class QueryExecution implements EndedQuery
                 awaitedTask == null ? RequestTimeline.NOT_REACHED : awaitedTask.sentNanos);
     }
 
-    final boolean isEnded() {
+    public final boolean isEnded() {
         return endNanos >= 0;
     }
 
@@ -377,7 +384,7 @@ public abstract sealed class QueryExecution implements EndedQuery
         return sender == null ? 0 : sender.getAggregation().getJoinedRowCount();
     }
 
-    final Decisions.QueryType getQueryType() {
+    public final Decisions.QueryType getQueryType() {
         if (!isSweep()) {
             return Decisions.QueryType.SCREEN;
         }

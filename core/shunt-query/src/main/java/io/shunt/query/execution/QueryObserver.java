@@ -1,5 +1,7 @@
 package io.shunt.query.execution;
 
+import io.shunt.query.execution.trace.RequestTimeline;
+
 /** Receives each query when its response is sent. It runs on the event loop, so it must be quick and never block. */
 @FunctionalInterface
 public interface QueryObserver {

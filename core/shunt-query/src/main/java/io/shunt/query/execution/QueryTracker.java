@@ -11,6 +11,16 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.result.Aggregation;
+import io.shunt.query.execution.result.DecisionRecorder;
+import io.shunt.query.execution.result.RefusalSender;
+import io.shunt.query.execution.result.RowAggregation;
+import io.shunt.query.execution.sweep.PartTask;
+import io.shunt.query.execution.task.SchedulerMetrics;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.execution.trace.RequestTimeline;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,11 +68,11 @@ public final class QueryTracker {
         context.metrics().registerGauge("running_queries", queryByKey::size);
     }
 
-    EventLoop getLoop() {
+    public EventLoop getLoop() {
         return context.loop();
     }
 
-    SchedulerConfig getConfig() {
+    public SchedulerConfig getConfig() {
         return config;
     }
 
@@ -70,7 +80,7 @@ public final class QueryTracker {
         return refusals;
     }
 
-    PageScheduler getPageScheduler() {
+    public PageScheduler getPageScheduler() {
         return pageScheduler;
     }
 
@@ -78,11 +88,11 @@ public final class QueryTracker {
         return context.nodeId();
     }
 
-    PlanHistory createHistory() {
+    public PlanHistory createHistory() {
         return new PlanHistory(metrics);
     }
 
-    Aggregation aggregateRows(RowPipeline pipeline, List<Row> rows) {
+    public Aggregation aggregateRows(RowPipeline pipeline, List<Row> rows) {
         return new RowAggregation(pipeline, rows, rowCodec);
     }
 

@@ -1,4 +1,4 @@
-/** The state machines of running queries and of their remote tasks. Only the event loop calls them. */
+/** The life cycle of running queries. Only the event loop calls this package and its subpackages. */
 @NullMarked
 package io.shunt.query.execution;
 

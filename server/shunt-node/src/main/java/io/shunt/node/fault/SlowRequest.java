@@ -7,7 +7,7 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Request;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
-import io.shunt.query.execution.RequestTimeline;
+import io.shunt.query.execution.trace.RequestTimeline;
 import java.time.Instant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -19,7 +19,7 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.query.execution.DecisionRecorder;
+import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;

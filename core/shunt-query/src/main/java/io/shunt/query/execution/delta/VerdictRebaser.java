@@ -1,0 +1,240 @@
+package io.shunt.query.execution.delta;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.result.PackedRuleIds;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.DeltaIndex;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the verdicts of a pipeline's joined rows to its newest rule version, by joining the rows with the changed
+ * rules alone. Each row is tested from the version of its own verdict. See journal/decisions/version-rebase.md.
+ */
+public final class VerdictRebaser {
+    /** A larger delta takes longer to fetch and compile than most queries take to join again. */
+    private static final int MAX_DELTA_BYTES = 1 << 20;
+
+    private static final int MAX_COHORT_ROW_COUNT = 4_096;
+
+    /** Bounds the changed rows and their rule ids that the event loop commits in one step. */
+    private static final int MAX_BATCH_SIZE = 20_000;
+
+    private final RowPipeline pipeline;
+    private final DeltaService deltas;
+    private final List<Cohort> cohorts = new ArrayList<>(1);
+
+    /** The cohort that may grow, because no pass has taken it. */
+    private @Nullable Cohort openCohort;
+
+    /** The background thread reads it, to abandon a pass that is no longer needed. */
+    private volatile @Nullable Pass runningPass;
+
+    /** Joined rows whose verdicts have the same version. */
+    private static final class Cohort {
+        int[] rowIndexes = new int[4];
+        int rowCount;
+        long version;
+
+        Cohort(long version) {
+            this.version = version;
+        }
+
+        void addRow(Row row) {
+            if (rowCount == rowIndexes.length) {
+                rowIndexes = Arrays.copyOf(rowIndexes, 2 * rowCount);
+            }
+            rowIndexes[rowCount++] = row.index;
+        }
+    }
+
+    private record Change(Row row, DeltaIndex.CountedMatch match) {}
+
+    public VerdictRebaser(RowPipeline pipeline, DeltaService deltas) {
+        this.pipeline = pipeline;
+        this.deltas = deltas;
+    }
+
+    /** Adds a row that was joined under {@code version}, which a rebase may have replaced meanwhile. */
+    public void addRow(Row row, long version) {
+        Cohort cohort = openCohort;
+        if (cohort == null || cohort.version != version || cohort.rowCount == MAX_COHORT_ROW_COUNT) {
+            cohort = new Cohort(version);
+            cohorts.add(cohort);
+            openCohort = cohort;
+        }
+        cohort.addRow(row);
+        if (version != pipeline.getPlan().getSnapshot().ruleVersion()) {
+            startPass();
+        }
+    }
+
+    /** Returns whether every verdict has the pipeline's version. */
+    public boolean isCurrent() {
+        return runningPass == null;
+    }
+
+    /** Forgets all rows. */
+    public void clear() {
+        runningPass = null;
+        cohorts.clear();
+        openCohort = null;
+    }
+
+    /** Rebases the stale rows. One pass runs at a time, and the next covers all the versions that arrived during it. */
+    public void startPass() {
+        if (runningPass != null) {
+            return;
+        }
+        Snapshot target = pipeline.getPlan().getSnapshot();
+        List<Cohort> staleCohorts = cohorts.stream()
+                .filter(cohort -> cohort.version != target.ruleVersion())
+                .toList();
+        if (!staleCohorts.isEmpty()) {
+            openCohort = null;
+            var pass = new Pass(staleCohorts, target);
+            runningPass = pass;
+            pass.start();
+        }
+    }
+
+    private final class Pass {
+        private final List<Cohort> staleCohorts;
+        private final Snapshot target;
+
+        /** The share of the catalog with which the rows of each version are joined. */
+        private final Map<Long, Double> shareByVersion = new HashMap<>();
+
+        private long deltaBytes;
+
+        // The next row to test.
+        private int cohortIndex;
+        private int position;
+
+        Pass(List<Cohort> staleCohorts, Snapshot target) {
+            this.staleCohorts = staleCohorts;
+            this.target = target;
+        }
+
+        void start() {
+            deltas.loadDelta(
+                    pipeline,
+                    staleCohorts.stream()
+                            .mapToLong(cohort -> cohort.version)
+                            .min()
+                            .orElseThrow(),
+                    target,
+                    ByteString.EMPTY,
+                    MAX_DELTA_BYTES,
+                    // A silent catalog must leave time to join again.
+                    (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 4,
+                    delta -> {
+                        deltaBytes = delta.reservedBytes();
+                        runStep(() -> onDelta(delta));
+                    },
+                    _ -> runStep(() -> pipeline.rejoinRows(deltas.nanoTime())));
+        }
+
+        private void onDelta(DeltaService.Delta delta) {
+            double joinCount = staleCohorts.stream()
+                    .mapToDouble(cohort -> cohort.rowCount * computeShare(delta, cohort))
+                    .sum();
+            if (pipeline.predictLocalJoinNanos(joinCount) > pipeline.predictRejoinNanos()) {
+                pipeline.rejoinRows(deltas.nanoTime());
+            } else {
+                startBatch(delta);
+            }
+        }
+
+        private void startBatch(DeltaService.Delta delta) {
+            deltas.runInBackground(
+                    () -> findChangesUnlessAbandoned(delta),
+                    changes -> runStep(() -> commitChanges(changes, delta)),
+                    failure -> runStep(() -> pipeline.fail(failure)));
+        }
+
+        private double computeShare(DeltaService.Delta delta, Cohort cohort) {
+            return shareByVersion.computeIfAbsent(
+                    cohort.version,
+                    version -> (double) delta.index().countDifferences(version, target.ruleVersion())
+                            / Math.max(1, delta.ruleCount()));
+        }
+
+        private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {
+            try {
+                return findChanges(delta);
+            } catch (IllegalStateException e) {
+                if (!pipeline.isClosed()) {
+                    throw e;
+                }
+                // The archived rows were freed.
+                return List.of();
+            }
+        }
+
+        /** Runs in the background. The event loop changes no joined row until the pass ends or is abandoned. */
+        private List<Change> findChanges(DeltaService.Delta delta) {
+            List<Change> changes = new ArrayList<>();
+            var parser = new ScanParser();
+            int batchSize = 0;
+            while (cohortIndex < staleCohorts.size()
+                    && batchSize < MAX_BATCH_SIZE
+                    && equals(runningPass)
+                    && !pipeline.isClosed()) {
+                Cohort cohort = staleCohorts.get(cohortIndex);
+                double costFactorSum = 0;
+                while (position < cohort.rowCount && batchSize < MAX_BATCH_SIZE) {
+                    Row row = pipeline.getLedger().getRows().get(cohort.rowIndexes[position++]);
+                    ScanFields scan = parser.locateFields(row.payload);
+                    costFactorSum += scan.getCostFactor();
+                    List<DeltaIndex.Form> forms = delta.index().findForms(scan, row.scores);
+                    if (!forms.isEmpty()) {
+                        DeltaIndex.CountedMatch match =
+                                row.getCountedMatch().translate(forms, cohort.version, target.ruleVersion());
+                        changes.add(new Change(row, PackedRuleIds.packIfLarge(match)));
+                        batchSize +=
+                                Math.max(forms.size(), match.match().ruleIds().size());
+                    }
+                }
+                deltas.burnJoinCost(costFactorSum * computeShare(delta, cohort));
+                if (position == cohort.rowCount) {
+                    cohortIndex++;
+                    position = 0;
+                }
+            }
+            return changes;
+        }
+
+        private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
+            for (Change change : changes) {
+                pipeline.setMatch(change.row(), change.match());
+                pipeline.getLedger().saveVerdict(change.row());
+            }
+            if (cohortIndex < staleCohorts.size()) {
+                startBatch(delta);
+                return;
+            }
+            staleCohorts.forEach(cohort -> cohort.version = target.ruleVersion());
+            runningPass = null;
+            startPass();
+        }
+
+        private void runStep(Runnable step) {
+            if (equals(runningPass)) {
+                pipeline.runStep(deltas.nanoTime(), step);
+            }
+            if (!equals(runningPass) && !pipeline.isClosed()) {
+                pipeline.reserveMemory(-deltaBytes);
+                deltaBytes = 0;
+            }
+        }
+    }
+}

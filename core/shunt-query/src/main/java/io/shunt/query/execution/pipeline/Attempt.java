@@ -1,0 +1,65 @@
+package io.shunt.query.execution.pipeline;
+
+import io.shunt.query.execution.task.WorkerTask;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.plan.Snapshot;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One query's rows in one task. */
+public final class Attempt {
+    public final RowPipeline pipeline;
+    public final WorkerTask task;
+    final Snapshot snapshot;
+    final int stageIndex;
+    /** How many attempts the rows have left since their last checkpoint. */
+    public final int moveCount;
+
+    final ArrayList<Row> rows = new ArrayList<>(4);
+    public final PlanHistory.Entry history;
+    private final int endStageIndex;
+    private int firstOpenIndex;
+
+    Attempt(RowPipeline pipeline, WorkerTask task, int stageIndex, @Nullable Attempt replacedAttempt) {
+        this.pipeline = pipeline;
+        this.task = task;
+        this.snapshot = pipeline.getPlan().getSnapshot();
+        this.stageIndex = stageIndex;
+        this.endStageIndex = stageIndex
+                + task.getFragment().getScorerCount()
+                + (task.getFragment().hasJoin() ? 1 : 0);
+        this.moveCount = replacedAttempt == null ? 0 : replacedAttempt.moveCount + 1;
+        this.history = pipeline.getHistory().addEntry(task, replacedAttempt == null ? null : replacedAttempt.history);
+        if (pipeline.isShared()) {
+            history.trackRowIndexes();
+        }
+    }
+
+    /** Returns the index of the first stage that this attempt does not run. */
+    int getEndStageIndex() {
+        return endStageIndex;
+    }
+
+    void takeRow(Row row, double workNanos) {
+        pipeline.getLedger().assignRow(row, this);
+        rows.add(row);
+        history.addRow(row);
+        history.estimatedCpuNanos += (long) workNanos;
+    }
+
+    /** The query's history retains this attempt after its task has ended, and must not retain the rows that it has passed on. */
+    void releaseRows() {
+        rows.removeIf(row -> !row.isOwnedBy(this));
+        rows.trimToSize();
+        firstOpenIndex = 0;
+    }
+
+    /** Returns whether the query has ended, or other attempts have committed all that this one would. */
+    boolean isObsolete() {
+        while (firstOpenIndex < rows.size()
+                && (rows.get(firstOpenIndex).isFinished() || rows.get(firstOpenIndex).stageIndex >= endStageIndex)) {
+            firstOpenIndex++;
+        }
+        return pipeline.isClosed() || firstOpenIndex == rows.size();
+    }
+}

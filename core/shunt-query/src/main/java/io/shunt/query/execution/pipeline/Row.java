@@ -1,0 +1,100 @@
+package io.shunt.query.execution.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.RowKey;
+import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.rules.DeltaIndex;
+import org.jspecify.annotations.Nullable;
+
+/** One distinct input row of a query, and its checkpoints. {@link RowLedger} changes its state. */
+public final class Row {
+    public enum State {
+        /** A read or a score recovery is responsible for the row. */
+        HELD,
+        /** It waits in the {@link StageExecution} of its stage. */
+        QUEUED,
+        /** {@link #attempt} is responsible for it. */
+        RUNNING,
+        JOINED,
+        /** No worker could score it. */
+        FAILED
+    }
+
+    // A sweep retains millions of rows, so the key is not an object of its own.
+    public final long keyHigh;
+    public final long keyLow;
+    public final ByteString payload;
+    /** A hash of the station and scanner. */
+    public final int streamHash;
+    /** Valid below {@link #stageIndex}. */
+    public final int[] scores;
+
+    /** The position in its ledger. */
+    public int index;
+
+    public State state = State.HELD;
+    /** The next stage that the row needs. */
+    int stageIndex;
+
+    public RuleMatcher.@Nullable Match match;
+    int blockingRuleCount;
+    /** The responsible attempt of a running row, and the replaced one of a queued row that has moved. */
+    @Nullable
+    Attempt attempt;
+    /** How many times the usual cost of its stream the row took to score, if that was far more. */
+    float costRatio = 1;
+    // The estimates for one scorer and for the join, from when the row was queued.
+    float scoreWorkNanos;
+    float joinWorkNanos;
+
+    Row(RowKey key, ByteString payload, ScanFields fields, int scorerCount) {
+        this(key.high(), key.low(), payload, hashStream(fields), new int[scorerCount]);
+    }
+
+    public Row(long keyHigh, long keyLow, ByteString payload, int streamHash, int[] scores) {
+        this.keyHigh = keyHigh;
+        this.keyLow = keyLow;
+        this.payload = payload;
+        this.streamHash = streamHash;
+        this.scores = scores;
+    }
+
+    private static int hashStream(ScanFields fields) {
+        int hash = hashField(
+                fields, ScanRecord.SCANNER_FIELD_NUMBER, hashField(fields, ScanRecord.STATION_FIELD_NUMBER, 0));
+        return hash ^ (hash >>> 16);
+    }
+
+    private static int hashField(ScanFields fields, int fieldNumber, int seed) {
+        int hash = seed;
+        for (int offset = fields.getStart(fieldNumber); offset < fields.getEnd(fieldNumber); offset++) {
+            hash = 31 * hash + fields.getBytes()[offset];
+        }
+        return hash * 0x9E3779B1;
+    }
+
+    public RowKey getKey() {
+        return new RowKey(keyHigh, keyLow);
+    }
+
+    public DeltaIndex.CountedMatch getCountedMatch() {
+        return new DeltaIndex.CountedMatch(requireNonNull(match), blockingRuleCount);
+    }
+
+    boolean isFinished() {
+        return state == State.JOINED || state == State.FAILED;
+    }
+
+    boolean isOwnedBy(Attempt other) {
+        return state == State.RUNNING && other.equals(attempt);
+    }
+
+    /** Returns how often a queued row has moved since its last checkpoint. */
+    int getMoveCount() {
+        return attempt == null ? 0 : attempt.moveCount + 1;
+    }
+}

@@ -1,0 +1,67 @@
+package io.shunt.query.execution.pipeline;
+
+import io.shunt.query.cost.Work;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** The stages of one lane that wait for scoring, or those that wait for the join, earliest deadline first. */
+final class RowQueue {
+    private final NavigableSet<StageExecution> stages = new TreeSet<>(RowQueue::compareStages);
+    private double scoreWorkNanos;
+    private double joinWorkNanos;
+
+    private static int compareStages(StageExecution left, StageExecution right) {
+        int order = Long.compare(left.pipeline.firstDeadlineNanos, right.pipeline.firstDeadlineNanos);
+        order = order != 0 ? order : Long.compare(left.pipeline.sequence, right.pipeline.sequence);
+        return order != 0 ? order : Integer.compare(right.stageIndex, left.stageIndex);
+    }
+
+    NavigableSet<StageExecution> getStages() {
+        return stages;
+    }
+
+    /** Returns all the work that the queued rows still need. */
+    Work getWork() {
+        return new Work(Math.max(0, scoreWorkNanos), Math.max(1, joinWorkNanos));
+    }
+
+    /** Returns how many rows of other pipelines are queued behind those of {@code pipeline}. */
+    int countLaterRows(RowPipeline pipeline) {
+        int rowCount = 0;
+        for (StageExecution stage : stages.reversed()) {
+            if (stage.pipeline.equals(pipeline) || stage.pipeline.firstDeadlineNanos < pipeline.firstDeadlineNanos) {
+                break;
+            }
+            rowCount += stage.getRows().size();
+        }
+        return rowCount;
+    }
+
+    void addStage(StageExecution stage) {
+        stages.add(stage);
+    }
+
+    void removeStage(StageExecution stage) {
+        stages.remove(stage);
+        if (stages.isEmpty()) {
+            // Discards the rounding errors.
+            scoreWorkNanos = 0;
+            joinWorkNanos = 0;
+        }
+    }
+
+    void addWork(double scoreNanos, double joinNanos) {
+        scoreWorkNanos += scoreNanos;
+        joinWorkNanos += joinNanos;
+    }
+
+    /** Returns whether every queued row may wait for others to fill its batch. */
+    boolean awaitsMoreRows(long nowNanos) {
+        for (StageExecution stage : stages) {
+            if (!stage.pipeline.awaitsMoreRows(stage, nowNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

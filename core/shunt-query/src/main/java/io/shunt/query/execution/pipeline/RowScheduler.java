@@ -1,0 +1,189 @@
+package io.shunt.query.execution.pipeline;
+
+import io.shunt.query.admission.AdmissionController;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodePool;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Work;
+import io.shunt.query.execution.task.TaskTracker;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.Stage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Binds the queued rows of one lane to workers as late as possible. A worker gets a short batch only when it has
+ * almost finished the previous one, so a slow worker gets less whatever made it slow, and no number of moves can build a
+ * queue on another.
+ */
+public final class RowScheduler {
+    private final Lane lane;
+    private final SchedulerConfig config;
+    private final CostModel model;
+    private final NodeSelector selector;
+    private final TaskTracker tasks;
+    private final AdmissionController admission;
+    private final RowQueue scoreQueue = new RowQueue();
+    private final RowQueue joinQueue = new RowQueue();
+    private long pipelineCount;
+
+    public RowScheduler(Lane lane, SchedulerConfig config, CostModel model, NodeSelector selector, TaskTracker tasks) {
+        this.lane = lane;
+        this.config = config;
+        this.model = model;
+        this.selector = selector;
+        this.tasks = tasks;
+        this.admission = new AdmissionController(config, model);
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    public SchedulerConfig getConfig() {
+        return config;
+    }
+
+    public CostModel getCostModel() {
+        return model;
+    }
+
+    public AdmissionController getAdmission() {
+        return admission;
+    }
+
+    long allocateSequence() {
+        return pipelineCount++;
+    }
+
+    List<StageExecution> createStages(RowPipeline pipeline, Plan plan) {
+        List<StageExecution> stages = new ArrayList<>(plan.getStages().size());
+        for (Stage stage : plan.getStages()) {
+            int remainingScorerCount = plan.getStages().size() - 1 - stage.index();
+            stages.add(new StageExecution(
+                    pipeline, stage.index(), remainingScorerCount, stage.isJoin() ? joinQueue : scoreQueue, model));
+        }
+        return stages;
+    }
+
+    int countLaterRows(RowPipeline pipeline) {
+        return scoreQueue.countLaterRows(pipeline) + joinQueue.countLaterRows(pipeline);
+    }
+
+    /** Sends every batch that a worker can take now. Joins go first, so a busy join tier is given no scoring. */
+    public void dispatch(long nowNanos) {
+        dispatchQueue(joinQueue, nowNanos);
+        dispatchQueue(scoreQueue, nowNanos);
+    }
+
+    private void dispatchQueue(RowQueue queue, long nowNanos) {
+        if (queue.getStages().isEmpty()) {
+            return;
+        }
+        StageExecution head = queue.getStages().first();
+        // The rows of a sweep arrive group by group, and its batches are sized for all of them.
+        double expectedJoinNanos = (head.pipeline.getUnfinishedRowCount() + head.pipeline.estimateUnreadRowCount())
+                * model.getJoinCosts().getMeanCpuNanos();
+        Work work = queue.getWork()
+                .multiply(Math.max(1, expectedJoinNanos / queue.getWork().joinNanos()));
+        int precedingRowCount = 0;
+        while (head != null) {
+            double backlogNanos = admission.predictDrainNanos(
+                    precedingRowCount + head.getRows().size());
+            switch (dispatchBatch(queue, head, work, backlogNanos, nowNanos)) {
+                case SENT -> head = queue.getStages().ceiling(head);
+                case NO_SUITABLE_NODE -> {
+                    if (precedingRowCount == 0) {
+                        head.recordBlocked(nowNanos);
+                    }
+                    precedingRowCount += head.getRows().size();
+                    head = queue.getStages().higher(head);
+                }
+                case NO_FREE_NODE, BATCH_NOT_FULL -> {
+                    return;
+                }
+            }
+        }
+    }
+
+    private enum Outcome {
+        SENT,
+        BATCH_NOT_FULL,
+        /** The free workers are too slow for these rows, or lack their version. They may suit later rows. */
+        NO_SUITABLE_NODE,
+        NO_FREE_NODE
+    }
+
+    private Outcome dispatchBatch(RowQueue queue, StageExecution head, Work work, double backlogNanos, long nowNanos) {
+        if (head.getRemainingScorerCount() == 0) {
+            return dispatchToPool(model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
+        }
+        RowPipeline pipeline = head.pipeline;
+        boolean prefersIntake = model.prefersIntake(
+                work.withoutJoin(),
+                head.getRows().getFirst().scoreWorkNanos,
+                pipeline.getDeadlineNanos() - nowNanos,
+                pipeline.getMaxBatchNanos());
+        Outcome outcome = dispatchToPool(
+                prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
+        if (outcome == Outcome.SENT
+                || outcome == Outcome.BATCH_NOT_FULL
+                || (outcome == Outcome.NO_FREE_NODE
+                        && (prefersIntake ? isStillRunning(head) : !model.isScoringWorthAnExchange()))) {
+            return outcome;
+        }
+        Outcome otherOutcome = dispatchToPool(
+                prefersIntake ? model.getJoinPool() : model.getIntakePool(), queue, head, work, backlogNanos, nowNanos);
+        return otherOutcome == Outcome.NO_FREE_NODE ? outcome : otherOutcome;
+    }
+
+    /** Such rows wait for an intake node. A duplicate of scoring is not worth a join worker, whose work no other can do. */
+    private static boolean isStillRunning(StageExecution head) {
+        Attempt replacedAttempt = head.getRows().getFirst().attempt;
+        return replacedAttempt != null
+                && replacedAttempt.task.getEndNanos() < 0
+                && replacedAttempt.task.getNode().isUsable();
+    }
+
+    private Outcome dispatchToPool(
+            NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
+        Fragment fragment = createFragment(pool, head);
+        Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
+        double batchNanos = model.computeBatchNanos(pool, work, head.pipeline.getMaxBatchNanos());
+        double queuedNanos = pool.predictRunNanos(
+                fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
+        if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
+            return Outcome.BATCH_NOT_FULL;
+        }
+        // Equal batches leave no remainder of a row or two, which would cost a whole exchange.
+        batchNanos = queuedNanos / (double) Math.max(1, Math.round(queuedNanos / batchNanos));
+        Work batchWork = work.multiply(batchNanos / pool.predictRunNanos(work));
+        NodeSelector.Selection selection = selector.selectNode(pool, head, fragment, batchWork, backlogNanos, nowNanos);
+        NodeModel node = selection.node();
+        if (node == null) {
+            return selection.hasFreeNode() ? Outcome.NO_SUITABLE_NODE : Outcome.NO_FREE_NODE;
+        }
+        var task = new BatchTask(tasks, fragment, node, head, nowNanos);
+        StageExecution stage = head;
+        while (stage != null
+                && (!stage.canShareTaskWith(head)
+                        || stage.isPausedOn(node, nowNanos)
+                        || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
+            stage = queue.getStages().higher(stage);
+        }
+        task.send(config.batchOverrunNanos, fragment.getScorerCount() == 0 ? 0 : model.getScoreWaitNanos());
+        return Outcome.SENT;
+    }
+
+    /** Fuses all the stages that the pool can run, unless one row would then outlast a batch without a checkpoint. */
+    private Fragment createFragment(NodePool pool, StageExecution head) {
+        double scorerNanos = pool.predictRunNanos(new Work(head.getRows().getFirst().scoreWorkNanos, 0));
+        int scorerCount = (int)
+                Math.min(head.getRemainingScorerCount(), Math.max(1, head.pipeline.getMaxBatchNanos() / scorerNanos));
+        boolean joins = scorerCount == head.getRemainingScorerCount() && pool.equals(model.getJoinPool());
+        return head.pipeline.getPlan().createFragment(head.stageIndex, head.stageIndex + scorerCount + (joins ? 1 : 0));
+    }
+}

@@ -1,0 +1,360 @@
+package io.shunt.query.execution.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.query.cost.Estimates;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.execution.pipeline.Attempt;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowIndex;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.task.RowResults;
+import io.shunt.query.replan.TaskStatus;
+import io.shunt.rules.ScanFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a sweep's rows from one replica group. They are known only when R distinct replicas have each sent a list with
+ * its end mark, because only then must one of them belong to every write quorum. Rows from unfinished lists are kept:
+ * they are stored scans, and the row key makes each count once.
+ *
+ * <p>A list can be too slow although none of its pages is late, so the lists are also compared with each other.
+ */
+final class GroupRead {
+
+    private final ScanExecution scan;
+    private final RowPipeline pipeline;
+    private final ReplicaGroup group;
+    private final ScanRange range;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final RowIndex rowIndex;
+    /** Rows for which the scoring replica may be about to send scores. */
+    private final List<Row> heldRows = new ArrayList<>();
+
+    private @Nullable Replica scoringReplica;
+    private @Nullable Attempt replacedAttempt;
+    private boolean complete;
+    private boolean hasStartedTrial;
+    private long startNanos;
+
+    private enum State {
+        IDLE,
+        READING,
+        /** Still reading, but no longer counted on. */
+        LATE,
+        COMPLETE,
+        EXPIRED
+    }
+
+    GroupRead(ScanExecution scan, RowPipeline pipeline, ReplicaGroup group, ScanRange range, List<NodeModel> nodes) {
+        this.scan = scan;
+        this.pipeline = pipeline;
+        this.group = group;
+        this.range = range;
+        this.rowIndex = new RowIndex(pipeline.getLedger().getArchive());
+        nodes.forEach(node -> replicas.add(new Replica(node)));
+    }
+
+    /** Reads from the leading replicas, the first of which scores its rows if {@code scoresAtReplica}. */
+    void start(boolean scoresAtReplica, long nowNanos) {
+        startNanos = nowNanos;
+        scoringReplica = scoresAtReplica ? replicas.getFirst() : null;
+        startReads(0, nowNanos);
+    }
+
+    /** Abandons the replicas' lists, and starts new ones. The rows that were read stay. */
+    void restart(long nowNanos) {
+        startHeldRows(nowNanos);
+        complete = false;
+        replicas.replaceAll(replica -> new Replica(replica.node));
+        start(/* scoresAtReplica= */ false, nowNanos);
+    }
+
+    /**
+     * Asks for further pages, and starts reads until enough can complete. If too many replicas fail, it throws shortly
+     * before the deadline, or the caller's own timer would hide the cause.
+     */
+    void continueReads(long nowNanos) {
+        if (pipeline.isFailureDue(startNanos, nowNanos)
+                && (hasTooManyFailures() || (pipeline.isMovedPart() && hasTooFewResponsiveReplicas()))) {
+            throw Failures.toException(describeFailure());
+        }
+        for (Replica replica : replicas) {
+            replica.continueRead(nowNanos);
+        }
+        startReads(0, nowNanos);
+    }
+
+    private void startReads(int spareCount, long nowNanos) {
+        int missingCount = group.getReadQuorum() + spareCount - countActiveLists(/* includesFailing= */ true);
+        for (Replica replica : replicas) {
+            if (missingCount > 0 && replica.state == State.IDLE && nowNanos >= replica.retryAtNanos) {
+                missingCount--;
+                replica.isBusy = false;
+                replica.isPaused = false;
+                replica.pageCount = 0;
+                replica.readNanos = 0;
+                replica.cursor = ByteString.EMPTY;
+                replica.state = State.READING;
+                replica.task = scan.sendRead(replica, range, replica.equals(scoringReplica), replacedAttempt, nowNanos);
+            }
+        }
+    }
+
+    private void addPage(Attempt attempt, ScanPage page, RowResults results, long nowNanos) {
+        for (int index = 0; index < page.getRowsCount(); index++) {
+            KeyedScan keyedScan = page.getRows(index);
+            var key = new RowKey(keyedScan.getKeyHigh(), keyedScan.getKeyLow());
+            Row row = rowIndex.findRow(key);
+            if (row == null) {
+                row = scan.addRow(key, keyedScan.getPayload());
+                rowIndex.addLastRow();
+                heldRows.add(row);
+            }
+            pipeline.commitRow(attempt, row, results, index, nowNanos);
+        }
+    }
+
+    private void startHeldRows(long nowNanos) {
+        scoringReplica = null;
+        for (Row row : heldRows) {
+            if (row.state == Row.State.HELD && !pipeline.getScoreFailures().isRecovering(row)) {
+                pipeline.startRow(row, nowNanos);
+            }
+        }
+        heldRows.clear();
+    }
+
+    private int countActiveLists(boolean includesFailing) {
+        int count = 0;
+        for (Replica replica : replicas) {
+            boolean isFailing = replica.hasFailed || replica.isBusy || replica.node.isSuspect();
+            boolean isReading = replica.state == State.READING && !replica.isPaused && (includesFailing || !isFailing);
+            count += isReading || replica.state == State.COMPLETE ? 1 : 0;
+        }
+        return count;
+    }
+
+    /**
+     * Replaces an unfinished list that is far slower than another. In case all are slow, a long read also tries one page of a
+     * further replica, whose list continues only if it is far faster.
+     */
+    private void reviewSpeed(Replica replica, long nowNanos) {
+        if (replica.isPaused) {
+            return;
+        }
+        if (replicas.stream().anyMatch(replica::isFarSlowerThan)) {
+            replica.isPaused = true;
+            startReads(0, nowNanos);
+        } else if (hasStartedTrial) {
+            replica.isPaused = replica.pageCount == 1
+                    && countActiveLists(/* includesFailing= */ false) > group.getReadQuorum()
+                    && replicas.stream().noneMatch(other -> other.isFarSlowerThan(replica));
+        } else if (replica.readNanos > scan.getConfig().getStepNanos(pipeline.getTimeoutNanos())) {
+            hasStartedTrial = true;
+            startReads(1, nowNanos);
+        }
+    }
+
+    private int count(State state) {
+        int count = 0;
+        for (Replica replica : replicas) {
+            count += replica.state == state ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean hasTooManyFailures() {
+        return replicas.stream().filter(replica -> !replica.hasFailed).count() < group.getReadQuorum();
+    }
+
+    private boolean hasTooFewResponsiveReplicas() {
+        return replicas.stream()
+                        .filter(replica -> !replica.hasFailed && !replica.isSilent())
+                        .count()
+                < group.getReadQuorum();
+    }
+
+    /** Sweeps that wait for busy replicas would restart their lists over and over, until none of them finishes. */
+    private void refuseIfBusy() {
+        if (!hasTooManyFailures()
+                && replicas.stream()
+                                .filter(replica -> !replica.hasFailed && (!replica.isBusy || replica.isBetweenPages))
+                                .count()
+                        < group.getReadQuorum()) {
+            throw new ShuntException(
+                    ErrorCode.OVERLOADED,
+                    "cause=read: the replicas of stations=%s are busy with other sweeps"
+                            .formatted(range.getStationsList()));
+        }
+    }
+
+    Failure describeFailure() {
+        boolean lacksQuorum = hasTooManyFailures()
+                || replicas.stream()
+                                .filter(replica -> replica.isBusy
+                                        || replica.state == State.COMPLETE
+                                        || replica.state == State.READING)
+                                .count()
+                        < group.getReadQuorum();
+        String states = replicas.stream()
+                .map(replica -> replica.node + "="
+                        + (replica.hasFailed ? "failed" : replica.state.name().toLowerCase(Locale.ROOT)))
+                .collect(Collectors.joining(", "));
+        return Failures.create(
+                lacksQuorum ? ErrorCode.INPUT_UNAVAILABLE : ErrorCode.DEADLINE_EXCEEDED,
+                "cause=%s: %d of the %d required replicas listed the scans of stations=%s (%s)"
+                        .formatted(
+                                lacksQuorum ? "quorum" : "read",
+                                count(State.COMPLETE),
+                                group.getReadQuorum(),
+                                range.getStationsList(),
+                                states));
+    }
+
+    /** One replica's list. */
+    final class Replica {
+        final NodeModel node;
+        /** From the last page. */
+        long whereId;
+
+        private State state = State.IDLE;
+        private @Nullable ReadTask task;
+        /** Where the list continues, which is empty for its first page. */
+        private ByteString cursor = ByteString.EMPTY;
+
+        private boolean isBetweenPages;
+
+        private long retryAtNanos;
+        /** A read was refused or lost, and no page has arrived since. */
+        private boolean hasFailed;
+        /** The last read was refused for load, which is no failure. */
+        private boolean isBusy;
+
+        /** The list keeps its position, and continues only while the others are too few. */
+        private boolean isPaused;
+
+        private int pageCount;
+        /** The sum of the pages' latencies. */
+        private long readNanos;
+
+        private Replica(NodeModel node) {
+            this.node = node;
+        }
+
+        /** Returns whether this list has lost far more time than {@code other} would take to repeat it. */
+        private boolean isFarSlowerThan(Replica other) {
+            SchedulerConfig config = scan.getConfig();
+            long noiseNanos = Math.min(config.memoryNanos, config.getStepNanos(pipeline.getTimeoutNanos()) / 2);
+            return other.pageCount > 0
+                    && !other.isPaused
+                    && readNanos > noiseNanos + Estimates.OUTLIER_RATIO * pageCount * other.readNanos / other.pageCount;
+        }
+
+        private boolean isSilent() {
+            return state == State.LATE && !isBusy && node.isSuspect();
+        }
+
+        /** Returns whether the group no longer needs this list. */
+        boolean isObsolete() {
+            return complete || !replicas.contains(this);
+        }
+
+        private void continueRead(long nowNanos) {
+            if (isBetweenPages
+                    && (!isBusy || nowNanos >= retryAtNanos)
+                    && (!isPaused || countActiveLists(/* includesFailing= */ false) < group.getReadQuorum())
+                    && scan.mayReadPage()) {
+                task = scan.sendRead(
+                        this, range.toBuilder().setCursor(cursor).build(), false, replacedAttempt, nowNanos);
+                isBetweenPages = false;
+                isBusy = false;
+            } else if (state == State.LATE && requireNonNull(task).getState() != TaskStatus.State.RUNNING) {
+                hasFailed = !isBusy;
+                state = State.IDLE;
+            }
+        }
+
+        void onPage(Attempt attempt, ScanPage page, RowResults results, long nowNanos) {
+            if (isObsolete()) {
+                return;
+            }
+            hasFailed = false;
+            whereId = page.getWhereId();
+            addPage(attempt, page, results, nowNanos);
+            state = page.getStatus() == ScanPage.Status.COMPLETE ? State.COMPLETE : State.READING;
+            isBetweenPages = state == State.READING;
+            cursor = page.getNextCursor();
+            complete = count(State.COMPLETE) >= group.getReadQuorum();
+            pageCount++;
+            readNanos += attempt.task.getElapsedNanos(nowNanos);
+            if (isBetweenPages) {
+                reviewSpeed(this, nowNanos);
+            }
+            if (complete || scoringReplica == null || equals(scoringReplica)) {
+                startHeldRows(nowNanos);
+            }
+            scan.onPageRead(GroupRead.this, complete, nowNanos);
+        }
+
+        void onRefusal(ScanPage.Status status, long nowNanos) {
+            if (isObsolete()) {
+                return;
+            }
+            if (status == ScanPage.Status.FILTER_TOO_LARGE) {
+                throw ScanFilter.createSizeError(Limits.MAX_COMPILED_FILTER_BYTES);
+            }
+            if (status == ScanPage.Status.BUSY) {
+                isBusy = true;
+                hasFailed = false;
+                // A started list keeps its position, and waits for the replica.
+                isBetweenPages = state == State.READING && !cursor.isEmpty();
+                if (!isBetweenPages) {
+                    refuseIfBusy();
+                }
+                return;
+            }
+            if (!ScanExecution.isPurged(status)) {
+                node.recordReadRefusal(nowNanos);
+                return;
+            }
+            state = State.EXPIRED;
+            if (replicas.size() - count(State.EXPIRED) < group.getReadQuorum()) {
+                throw scan.createRetentionError(status);
+            }
+        }
+
+        void onReplaced(Attempt attempt, long nowNanos) {
+            if (isObsolete()) {
+                return;
+            }
+            retryAtNanos = nowNanos + scan.getRetryDelayNanos(nowNanos);
+            if (isBetweenPages) {
+                return;
+            }
+            state = state == State.EXPIRED ? state : State.LATE;
+            replacedAttempt = attempt;
+            if (equals(scoringReplica)) {
+                startHeldRows(nowNanos);
+            }
+            // A read is cheap, so after one failure a spare covers the next.
+            startReads(1, nowNanos);
+        }
+    }
+}

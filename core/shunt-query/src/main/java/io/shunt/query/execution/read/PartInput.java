@@ -1,0 +1,14 @@
+package io.shunt.query.execution.read;
+
+import io.shunt.protocol.wire.Failure;
+
+/** Adds the stored scans of one part to its pipeline. Each method may throw {@link io.shunt.api.ShuntException}. */
+public sealed interface PartInput permits ScanExecution, RecallScan {
+    void start(long nowNanos);
+
+    /** Called on each tick. */
+    void continueReads(long nowNanos);
+
+    /** Returns the failure of a query whose deadline passed before its input was known. */
+    Failure describeMissingInput();
+}

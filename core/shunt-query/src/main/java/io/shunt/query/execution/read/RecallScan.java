@@ -1,0 +1,468 @@
+package io.shunt.query.execution.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.RowKeySet;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.wire.RecallQuery;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
+import io.shunt.protocol.wire.SliceReply;
+import io.shunt.protocol.wire.SliceRequest;
+import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.cost.FilterPlacement;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.execution.delta.DeltaService;
+import io.shunt.query.execution.delta.SharedDeltas;
+import io.shunt.query.execution.pipeline.PipelineFactory;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowIndex;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.result.RecallComparison;
+import io.shunt.query.execution.task.TaskTracker;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.replan.Trigger;
+import io.shunt.rules.DeltaIndex;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the {@link PlanNode.QuorumScan} and {@link PlanNode.DeltaFilter} of a recall. The replicas cut each group's range
+ * into slices, and a slice is bound to a replica only when that is free, so a slow replica gets few of them.
+ */
+public final class RecallScan implements PartInput {
+    /** A replica runs one task, and the others hide the round trip. */
+    private static final int MAX_TASKS_PER_REPLICA = 3;
+
+    private final SchedulerConfig config;
+    private final TaskTracker tasks;
+    private final DeltaService deltas;
+    private final RowPipeline pipeline;
+    private final RandomGenerator random;
+    private final Topology topology;
+    private final RecallQuery query;
+    private final long queryId;
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<NodeModel, Replica> replicaByNode = new HashMap<>();
+
+    /** The slices that have been read. The first is being filtered. */
+    private final Queue<ListedSlice> listedSlices = new ArrayDeque<>();
+
+    private final RowIndex candidateIndex;
+    private Pass pass;
+    private FilterPlacement placement = new FilterPlacement(0, 0);
+    private long reservedDeltaBytes;
+    private int rebaseCount;
+    private long startNanos;
+
+    /** One reading of all rows, for the result under {@code snapshot}. */
+    private static final class Pass {
+        final Snapshot snapshot;
+        DeltaService.@Nullable Delta delta;
+        long rowCount;
+
+        /** The candidates among {@link #rowCount}. */
+        int candidateCount;
+
+        /** Every row is read, and every candidate is joined. */
+        boolean isJoined;
+
+        Pass(Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+    }
+
+    /** A replica group, and its unfinished slices in order of time. */
+    static final class Group {
+        final int readQuorum;
+        final List<NodeModel> replicas;
+        private final List<SliceRead> reads = new ArrayList<>();
+
+        private Group(int readQuorum, List<NodeModel> replicas) {
+            this.readQuorum = readQuorum;
+            this.replicas = replicas;
+        }
+
+        void replaceRead(SliceRead read, List<SliceRead> replacements) {
+            int index = reads.indexOf(read);
+            reads.remove(index);
+            reads.addAll(index, replacements);
+        }
+    }
+
+    private static final class Replica {
+        final List<SliceTask> tasks = new ArrayList<>();
+        long retryAtNanos = Long.MIN_VALUE;
+    }
+
+    private record ListedSlice(Group group, SliceRead read, List<SliceReply> lists) {}
+
+    private record FilteredSlice(long rowCount, List<KeyedScan> candidates) {}
+
+    public RecallScan(
+            PipelineFactory pipelines,
+            TaskTracker tasks,
+            RowPipeline pipeline,
+            Topology topology,
+            SweepQuery sweep,
+            RandomGenerator random) {
+        this.config = pipelines.getScheduler().getConfig();
+        this.deltas = pipelines.getDeltaService();
+        this.tasks = tasks;
+        this.pipeline = pipeline;
+        this.topology = topology;
+        this.random = random;
+        this.query = sweep.getRecall();
+        this.queryId = sweep.getQueryId();
+        this.candidateIndex = new RowIndex(pipeline.getLedger().getArchive());
+        this.pass = new Pass(pipeline.getPlan().getSnapshot());
+    }
+
+    @Override
+    public void start(long nowNanos) {
+        startNanos = nowNanos;
+        startPass();
+    }
+
+    /**
+     * Reads all rows again, because {@code snapshot} may match those that were discarded. The candidates keep their scores
+     * and verdicts.
+     */
+    public void rebase(Snapshot snapshot) {
+        groups.forEach(group -> group.reads.forEach(SliceRead::end));
+        groups.clear();
+        listedSlices.clear();
+        rebaseCount++;
+        deltas.releaseSharedDeltas(pipeline);
+        pipeline.reserveMemory(-reservedDeltaBytes);
+        reservedDeltaBytes = 0;
+        pass = new Pass(snapshot);
+        pipeline.reopenInput();
+        startPass();
+    }
+
+    private void startPass() {
+        loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
+            pass.delta = delta;
+            placement =
+                    new FilterPlacement(delta.encoding().size(), delta.index().getHeapBytes());
+            ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
+            continueReads(deltas.nanoTime());
+        });
+    }
+
+    private void loadDelta(long fromVersion, Snapshot target, ByteString proposal, Consumer<DeltaService.Delta> step) {
+        Consumer<DeltaService.Delta> boundStep = bindToPass(step);
+        deltas.loadSharedDelta(
+                pipeline,
+                new SharedDeltas.Key(queryId, fromVersion, target),
+                proposal,
+                delta -> {
+                    reservedDeltaBytes += delta.reservedBytes();
+                    boundStep.accept(delta);
+                },
+                bindToPass(pipeline::fail));
+    }
+
+    /** Returns a callback that runs {@code step}, unless a rebase has replaced the present pass by then. */
+    private <T> Consumer<T> bindToPass(Consumer<T> step) {
+        Pass boundPass = pass;
+        return value -> {
+            if (boundPass.equals(pass)) {
+                pipeline.runStep(deltas.nanoTime(), () -> step.accept(value));
+            }
+        };
+    }
+
+    public boolean hasRowsToJoin() {
+        return !pass.isJoined;
+    }
+
+    private void addGroup(ScanRange range) {
+        ReplicaGroup replicaGroup = topology.requireGroup(range.getStations(0));
+        List<NodeModel> nodes = replicaGroup.getReplicasList().stream()
+                .map(tasks.getHealth()::findNode)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(nodes, random);
+        var group = new Group(replicaGroup.getReadQuorum(), nodes);
+        group.reads.add(new SliceRead(
+                this,
+                group,
+                ScanSlice.newBuilder()
+                        .setRange(range)
+                        .setSkipsExpiredRows(query.getSkipsExpiredRows())
+                        .setRetentionMillis(topology.getState().getRetentionMillis())
+                        .build(),
+                false));
+        groups.add(group);
+    }
+
+    /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
+    @Override
+    public void continueReads(long nowNanos) {
+        if (pipeline.isFailureDue(startNanos, nowNanos)) {
+            Failure failure = findQuorumFailure();
+            if (failure != null) {
+                throw Failures.toException(failure);
+            }
+        }
+        closeInputIfJoined(nowNanos);
+        if (pipeline.getLedger().getUnfinishedCount() >= config.maxUnfinishedRowCount) {
+            return;
+        }
+        Collections.rotate(groups, 1);
+        for (Group group : groups) {
+            int endIndex = Math.min(group.reads.size(), 2 * Math.max(1, group.replicas.size()));
+            int index = 0;
+            while (index < endIndex && group.reads.get(index).startTasks(nowNanos)) {
+                index++;
+            }
+        }
+    }
+
+    /** Returns the least busy of the free replicas. One that drains or has refused a read is the last resort. */
+    @Nullable
+    NodeModel selectReplica(Group group, Set<NodeModel> excludedNodes, long nowNanos) {
+        boolean hasHealthyNode =
+                group.replicas.stream().anyMatch(node -> !excludedNodes.contains(node) && isHealthy(node, nowNanos));
+        NodeModel bestNode = null;
+        int bestTaskCount = MAX_TASKS_PER_REPLICA;
+        for (NodeModel node : group.replicas) {
+            Replica replica = getReplica(node);
+            replica.tasks.removeIf(task -> task.getState() != TaskStatus.State.RUNNING);
+            if (node.isSuspect() || (hasHealthyNode && !isHealthy(node, nowNanos))) {
+                tasks.getHealth().refresh(node, nowNanos);
+            } else if (!excludedNodes.contains(node)
+                    && nowNanos >= replica.retryAtNanos
+                    && replica.tasks.size() < bestTaskCount) {
+                bestNode = node;
+                bestTaskCount = replica.tasks.size();
+            }
+        }
+        return bestNode;
+    }
+
+    private static boolean isHealthy(NodeModel node, long nowNanos) {
+        return node.isUsable() && !node.hasRefusedRead(nowNanos);
+    }
+
+    private Replica getReplica(NodeModel node) {
+        return replicaByNode.computeIfAbsent(node, _ -> new Replica());
+    }
+
+    void postponeReplica(NodeModel node, long nowNanos) {
+        getReplica(node).retryAtNanos = nowNanos + config.memoryNanos;
+    }
+
+    SliceTask sendTask(
+            SliceRead read,
+            NodeModel node,
+            SliceRequest.Builder request,
+            @Nullable SliceTask replacedTask,
+            long nowNanos) {
+        if (request.getListsRows() && placement.prefersPushdown()) {
+            request.setDelta(requireNonNull(pass.delta).encoding())
+                    .addAllScorerNames(pipeline.getPlan().getSnapshot().scorerNames());
+        }
+        var task = new SliceTask(tasks, pipeline, read, node, request.getListsRows(), replacedTask, nowNanos);
+        getReplica(node).tasks.add(task);
+        task.send(request);
+        return task;
+    }
+
+    /** Adds the candidates of a slice, whose rows are the union of {@code lists}. */
+    void collectSlice(Group group, SliceRead read, List<SliceReply> lists) {
+        listedSlices.add(new ListedSlice(group, read, lists));
+        if (listedSlices.size() == 1) {
+            filterNextSlice();
+        }
+    }
+
+    private void filterNextSlice() {
+        List<SliceReply> lists = listedSlices.element().lists();
+        DeltaIndex index = requireNonNull(pass.delta).index();
+        deltas.runInBackground(
+                () -> filterSlice(lists, index),
+                bindToPass(slice -> commitSlice(slice, deltas.nanoTime())),
+                bindToPass(pipeline::fail));
+    }
+
+    /** Runs in the background. Testing the few rows that a replica has filtered already costs almost nothing. */
+    private static FilteredSlice filterSlice(List<SliceReply> lists, DeltaIndex index) {
+        var parser = new ScanParser();
+        var keys = new RowKeySet();
+        var listedKeys = new RowKeySet();
+        List<KeyedScan> candidates = new ArrayList<>();
+        for (SliceReply list : lists) {
+            keys.addAll(list.getKeys());
+            for (KeyedScan row : list.getRowsList()) {
+                if (listedKeys.add(row.getKeyHigh(), row.getKeyLow())
+                        && index.isCandidate(parser.locateFields(row.getPayload()))) {
+                    // A payload shares the buffer of its whole reply.
+                    candidates.add(row.toBuilder()
+                            .setPayload(ByteString.copyFrom(row.getPayload().asReadOnlyByteBuffer()))
+                            .build());
+                }
+            }
+        }
+        return new FilteredSlice(
+                lists.size() == 1 ? lists.getFirst().getDigest().getRowCount() : keys.size(), candidates);
+    }
+
+    private void commitSlice(FilteredSlice filtered, long nowNanos) {
+        for (KeyedScan row : filtered.candidates()) {
+            addCandidate(new RowKey(row.getKeyHigh(), row.getKeyLow()), row.getPayload(), nowNanos);
+        }
+        pass.rowCount += filtered.rowCount();
+        pass.candidateCount += filtered.candidates().size();
+        reviewPlacement(filtered, nowNanos);
+        ListedSlice slice = listedSlices.remove();
+        slice.group().reads.remove(slice.read());
+        groups.removeIf(group -> group.reads.isEmpty());
+        if (!listedSlices.isEmpty()) {
+            filterNextSlice();
+        }
+        closeInputIfJoined(nowNanos);
+    }
+
+    private void addCandidate(RowKey key, ByteString payload, long nowNanos) {
+        if (candidateIndex.findRow(key) != null) {
+            return;
+        }
+        if (pipeline.getLedger().getRows().size() == Limits.MAX_ROWS_PER_SWEEP) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the changed rules may match over %d scans; narrow the recall's window or stations"
+                            .formatted(Limits.MAX_ROWS_PER_SWEEP));
+        }
+        Row row = pipeline.addRow(key, payload);
+        candidateIndex.addLastRow();
+        pipeline.startRow(row, nowNanos);
+    }
+
+    /** The input stays open until the last join, because only then is the version of the joins final. */
+    private void closeInputIfJoined(long nowNanos) {
+        if (pass.isJoined || !isRead() || pipeline.getLedger().getUnfinishedCount() > 0) {
+            return;
+        }
+        pass.isJoined = true;
+        Snapshot joined = pipeline.getPlan().getSnapshot();
+        if (joined.ruleVersion() == pass.snapshot.ruleVersion()) {
+            closeInput(null, nowNanos);
+        } else {
+            loadDelta(
+                    pass.snapshot.ruleVersion(),
+                    joined,
+                    ByteString.EMPTY,
+                    delta -> closeInput(
+                            new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion()), deltas.nanoTime()));
+        }
+    }
+
+    private boolean isRead() {
+        return pass.delta != null && groups.isEmpty();
+    }
+
+    private void closeInput(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
+        // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
+        long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
+        pipeline.setComparison(new RecallComparison(
+                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot.ruleVersion(), joinDelta, rowCount));
+        pipeline.closeInput(nowNanos);
+    }
+
+    private void reviewPlacement(FilteredSlice slice, long nowNanos) {
+        boolean preferredPushdown = placement.prefersPushdown();
+        placement.recordSlice(slice.rowCount(), slice.candidates().size());
+        if (placement.prefersPushdown() != preferredPushdown) {
+            String reason = String.format(
+                    Locale.ROOT,
+                    "the delta filter moves to the %s at selectivity=%.3f",
+                    preferredPushdown ? "coordinator" : "replicas",
+                    placement.getSelectivity());
+            pipeline.getHistory()
+                    .addRevision(
+                            Trigger.CARDINALITY,
+                            reason,
+                            null,
+                            pipeline.getLedger().getCheckpointedCount(),
+                            nowNanos);
+        }
+    }
+
+    /** Returns the number of distinct scans that have been read, candidates or not. */
+    public long getRowCount() {
+        return pass.rowCount;
+    }
+
+    ShuntException createRetentionError(ScanPage.Status status) {
+        return ScanExecution.createRetentionError(topology, status);
+    }
+
+    @Override
+    public Failure describeMissingInput() {
+        Failure quorumFailure = findQuorumFailure();
+        if (quorumFailure != null) {
+            return quorumFailure;
+        }
+        String cause;
+        if (isRead() && !pass.isJoined) {
+            cause = pipeline.describeDelay();
+        } else if (rebaseCount > 0) {
+            cause = ("cause=version: the recall had to read its rows again for newer rule versions, rebase_count=%d;"
+                            + " let it allow an older version")
+                    .formatted(rebaseCount);
+        } else if (pass.delta == null || pass.isJoined) {
+            cause = "cause=pin: the changed rules were still being loaded";
+        } else {
+            cause = "cause=read: the recall had read row_count=%d; extend its deadline or narrow its window"
+                    .formatted(pass.rowCount);
+        }
+        return Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause);
+    }
+
+    private @Nullable Failure findQuorumFailure() {
+        for (Group group : groups) {
+            long healthyCount = group.replicas.stream()
+                    .filter(node -> isHealthy(node, deltas.nanoTime()))
+                    .count();
+            if (healthyCount < group.readQuorum) {
+                return Failures.create(
+                        ErrorCode.INPUT_UNAVAILABLE,
+                        "cause=quorum: %d of the %d required replicas serve the scans of stations=%s"
+                                .formatted(
+                                        healthyCount,
+                                        group.readQuorum,
+                                        group.reads.getFirst().slice.getRange().getStationsList()));
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,196 @@
+package io.shunt.query.execution.read;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Estimates;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Work;
+import io.shunt.query.execution.pipeline.Attempt;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.pipeline.RowScheduler;
+import io.shunt.query.execution.sweep.SweepExecution;
+import io.shunt.query.execution.task.TaskTracker;
+import io.shunt.query.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link PlanNode.QuorumScan}: it chooses the replicas of each group, and paces their pages. */
+public final class ScanExecution implements PartInput {
+    private final SchedulerConfig config;
+    private final CostModel model;
+    private final TaskTracker tasks;
+    private final RowPipeline pipeline;
+    private final Topology topology;
+    private final RandomGenerator random;
+    private final List<GroupRead> reads = new ArrayList<>();
+    private final List<GroupRead> openReads = new ArrayList<>();
+    /** The reads of pages after a replica's first. */
+    private final List<ReadTask> pageReads = new ArrayList<>(0);
+
+    public ScanExecution(
+            RowScheduler scheduler,
+            TaskTracker tasks,
+            RowPipeline pipeline,
+            Topology topology,
+            RandomGenerator random) {
+        this.random = random;
+        this.config = scheduler.getConfig();
+        this.model = scheduler.getCostModel();
+        this.tasks = tasks;
+        this.pipeline = pipeline;
+        this.topology = topology;
+    }
+
+    @Override
+    public void start(long nowNanos) {
+        boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos)
+                && pipeline.getScoreFailures().allowsScoringAtReplica();
+        for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
+            ReplicaGroup group = topology.requireGroup(range.getStations(0));
+            List<NodeModel> nodes = rankReplicas(group, nowNanos);
+            var read = new GroupRead(this, pipeline, group, range, nodes);
+            reads.add(read);
+            openReads.add(read);
+            read.start(prefersReplica && !nodes.isEmpty() && scoresWell(nodes.getFirst(), nowNanos), nowNanos);
+        }
+    }
+
+    /** Lists every group again, so that the input has every scan that is confirmed by now. */
+    public void restartReads(long nowNanos) {
+        pipeline.reopenInput();
+        openReads.clear();
+        openReads.addAll(reads);
+        reads.forEach(read -> read.restart(nowNanos));
+    }
+
+    /** Returns the replicas in random order, except that the unhealthy and joining ones are last. */
+    private List<NodeModel> rankReplicas(ReplicaGroup group, long nowNanos) {
+        List<NodeModel> nodes = new ArrayList<>(group.getReplicasCount());
+        for (String nodeId : group.getReplicasList()) {
+            NodeModel node = tasks.getHealth().findNode(nodeId);
+            if (node != null) {
+                nodes.add(random.nextInt(nodes.size() + 1), node);
+                if (computePenalty(node, nowNanos) > 0) {
+                    tasks.getHealth().refresh(node, nowNanos);
+                }
+            }
+        }
+        nodes.sort(Comparator.comparingInt(
+                node -> Math.max(computePenalty(node, nowNanos), GroupChanges.isJoining(group, node.getId()) ? 2 : 0)));
+        return nodes;
+    }
+
+    private int computePenalty(NodeModel node, long nowNanos) {
+        if (!node.isUsable() || node.hasRefusedRead(nowNanos)) {
+            return 3;
+        }
+        if (node.getRoundTripNanos()
+                > Estimates.OUTLIER_RATIO * (model.getIntakePool().getRoundTripNanos() + config.tickNanos)) {
+            return 2;
+        }
+        return scoresWell(node, nowNanos) ? 0 : 1;
+    }
+
+    private boolean scoresWell(NodeModel node, long nowNanos) {
+        var work = new Work(1, 0);
+        return node.canScore(pipeline.getPlan().getSnapshot().scorerDigest(), nowNanos)
+                && !pipeline.getScoreFailures().isPausedOn(node, nowNanos)
+                && node.predictRunNanos(work)
+                        <= Estimates.OUTLIER_RATIO * model.getIntakePool().predictRunNanos(work);
+    }
+
+    @Override
+    public void continueReads(long nowNanos) {
+        for (GroupRead read : openReads) {
+            read.continueReads(nowNanos);
+        }
+    }
+
+    SchedulerConfig getConfig() {
+        return config;
+    }
+
+    boolean mayReadPage() {
+        pageReads.removeIf(task -> !task.isResponsible());
+        return pageReads.size() < config.maxPageReadCount
+                && pipeline.getLedger().getUnfinishedCount() < config.maxUnfinishedRowCount;
+    }
+
+    ReadTask sendRead(
+            GroupRead.Replica replica,
+            ScanRange range,
+            boolean scores,
+            @Nullable Attempt replacedAttempt,
+            long nowNanos) {
+        var task = new ReadTask(tasks, pipeline, replica, scores, replacedAttempt, nowNanos);
+        task.send(range, config.batchOverrunNanos, model.getScoreCosts().getMeanCpuNanos(), model.getScoreWaitNanos());
+        if (!range.getCursor().isEmpty()) {
+            pageReads.add(task);
+        }
+        return task;
+    }
+
+    Row addRow(RowKey key, ByteString payload) {
+        SweepExecution.checkRowCount(pipeline.getLedger().getRows().size() + 1L);
+        return pipeline.addRow(key, payload);
+    }
+
+    void onPageRead(GroupRead read, boolean isComplete, long nowNanos) {
+        if (isComplete && openReads.remove(read) && openReads.isEmpty()) {
+            pipeline.closeInput(nowNanos);
+        } else if (!isComplete) {
+            read.continueReads(nowNanos);
+        }
+    }
+
+    /** Returns how long a replica that failed this query is left alone. */
+    long getRetryDelayNanos(long nowNanos) {
+        return Math.min(
+                config.memoryNanos,
+                Math.max(config.silenceNanos, config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos)));
+    }
+
+    /** Returns whether a healthy replica refuses a range with {@code status}, because it has purged rows of it. */
+    static boolean isPurged(ScanPage.Status status) {
+        return status == ScanPage.Status.OUTSIDE_RETENTION || status == ScanPage.Status.PURGED_EARLY;
+    }
+
+    ShuntException createRetentionError(ScanPage.Status status) {
+        return createRetentionError(topology, status);
+    }
+
+    static ShuntException createRetentionError(Topology topology, ScanPage.Status status) {
+        if (status == ScanPage.Status.PURGED_EARLY) {
+            return new ShuntException(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "cause=quorum: scans between from and to were purged before the intake nodes' clocks were set back");
+        }
+        return new ShuntException(
+                ErrorCode.OUTSIDE_RETENTION,
+                "from is older than the retention of %d s%s"
+                        .formatted(
+                                topology.getState().getRetentionMillis() / 1_000,
+                                topology.getState().hasRetentionIncrease()
+                                        ? ", or than scans that expired before its increase"
+                                        : ""));
+    }
+
+    @Override
+    public Failure describeMissingInput() {
+        return openReads.getFirst().describeFailure();
+    }
+}

@@ -1,0 +1,5 @@
+/** Quorum reads of stored scans. */
+@NullMarked
+package io.shunt.query.execution.read;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,95 @@
+package io.shunt.query.execution.result;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.rules.DeltaIndex;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the matches that one query retains. Equal matches and equal rule ids are shared, so a collection has few objects to copy. */
+public final class MatchPool {
+    private static final int MAX_DECODED_BYTES = 32 << 10;
+    private static final int RULE_ID_OVERHEAD_BYTES = 48;
+    private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
+
+    private final MemoryBudget.Reservation memory;
+    private final Map<ByteString, DeltaIndex.CountedMatch> matchByEncoding = new HashMap<>();
+    private final Map<String, String> ruleIds = new HashMap<>();
+    private final Map<RuleMatcher.Match, RuleMatcher.Match> matches = new HashMap<>();
+    private long matchCount;
+
+    public MatchPool(MemoryBudget.Reservation memory) {
+        this.memory = memory;
+    }
+
+    /** Decodes a {@link TaskOutput.Match}, which is null for a clear row. */
+    public DeltaIndex.CountedMatch decodeMatch(@Nullable ByteString encoding) {
+        DeltaIndex.CountedMatch match = encoding == null ? NO_MATCH : matchByEncoding.get(encoding);
+        if (match == null) {
+            // The encoding shares the buffer of its whole output.
+            byte[] copy = requireNonNull(encoding).toByteArray();
+            match = copy.length > MAX_DECODED_BYTES ? PackedRuleIds.wrapMatch(copy) : decodeRuleIds(encoding);
+            matchByEncoding.put(UnsafeByteOperations.unsafeWrap(copy), match);
+        }
+        return match;
+    }
+
+    private DeltaIndex.CountedMatch decodeRuleIds(ByteString encoding) {
+        TaskOutput.Match decoded = CatalogCodec.parse(TaskOutput.Match.parser(), encoding);
+        Verdict verdict = decoded.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
+        return new DeltaIndex.CountedMatch(
+                shareMatch(new RuleMatcher.Match(verdict, decoded.getRuleIdsList())), decoded.getBlockingRuleCount());
+    }
+
+    /** Returns the equal of {@code match} that a row retains instead of {@code previous}, or throws {@link ShuntException}. */
+    public RuleMatcher.Match replaceMatch(RuleMatcher.@Nullable Match previous, RuleMatcher.Match match) {
+        RuleMatcher.Match released = previous == null ? RuleMatcher.Match.CLEAR : previous;
+        matchCount += match.ruleIds().size() - released.ruleIds().size();
+        if (matchCount > Limits.MAX_MATCHES_PER_QUERY) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rows have over %d rule matches in total; select fewer rows or narrow the rules"
+                            .formatted(Limits.MAX_MATCHES_PER_QUERY));
+        }
+        memory.reserve(estimateHeapBytes(match) - estimateHeapBytes(released));
+        return match.ruleIds().isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
+    }
+
+    /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
+    static long estimateHeapBytes(RuleMatcher.Match match) {
+        long bytes = (long) RULE_ID_OVERHEAD_BYTES * match.ruleIds().size();
+        if (match.ruleIds() instanceof PackedRuleIds packed) {
+            return bytes + packed.getTextBytes();
+        }
+        for (int index = 0; index < match.ruleIds().size(); index++) {
+            bytes += match.ruleIds().get(index).length();
+        }
+        return bytes;
+    }
+
+    private RuleMatcher.Match shareMatch(RuleMatcher.Match match) {
+        RuleMatcher.Match sharedMatch = matches.get(match);
+        if (sharedMatch != null) {
+            return sharedMatch;
+        }
+        String[] sharedIds = new String[match.ruleIds().size()];
+        Arrays.setAll(
+                sharedIds, index -> ruleIds.computeIfAbsent(match.ruleIds().get(index), id -> id));
+        sharedMatch = new RuleMatcher.Match(match.verdict(), List.of(sharedIds));
+        matches.put(sharedMatch, sharedMatch);
+        return sharedMatch;
+    }
+}

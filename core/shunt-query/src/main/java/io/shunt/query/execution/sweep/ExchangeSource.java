@@ -1,0 +1,273 @@
+package io.shunt.query.execution.sweep;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.execution.trace.Traces;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.replan.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One part of a sweep as its root sees it: the tasks that compute it, of which the first result wins. */
+final class ExchangeSource {
+    /** Further copies of a part would only add to the load that makes its coordinators late. */
+    private static final int MAX_RUNNING_TASK_COUNT = 3;
+
+    /** If this many coordinators cannot reach a part's replicas, those are probably down. */
+    private static final int MAX_PROMPT_MOVE_COUNT = 3;
+
+    private final SweepExecution sweep;
+    private final PartRouter router;
+    private final PlanHistory history;
+    private final PlanNode.Exchange.Part part;
+    private final Request partRequest;
+    private final List<PartTask> tasks = new ArrayList<>(1);
+    private @Nullable PartTask winner;
+    private boolean released;
+    private int moveCount;
+
+    ExchangeSource(
+            SweepExecution sweep,
+            PartRouter router,
+            PlanHistory history,
+            PlanNode.Exchange.Part part,
+            Request partRequest) {
+        this.sweep = sweep;
+        this.router = router;
+        this.history = history;
+        this.part = part;
+        this.partRequest = partRequest;
+    }
+
+    /** {@code previousCoordinatorId} holds the part from an earlier attempt of the same call. */
+    void start(@Nullable String previousCoordinatorId, long nowNanos) {
+        NodeModel node = previousCoordinatorId == null ? null : router.findResponsiveCoordinator(previousCoordinatorId);
+        startTask(node != null ? node : selectCoordinator(nowNanos), nowNanos);
+    }
+
+    private NodeModel selectCoordinator(long nowNanos) {
+        return router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), tasks, nowNanos);
+    }
+
+    private void startTask(NodeModel node, long nowNanos) {
+        var fragment = new Fragment(List.of(new PlanNode.Exchange(List.of(part))));
+        var task = new PartTask(
+                router.getTaskTracker(),
+                fragment,
+                node,
+                this,
+                history,
+                tasks.isEmpty() ? null : tasks.getLast(),
+                nowNanos);
+        tasks.add(task);
+        task.send(moveCount == 0 ? partRequest : createMovedRequest(nowNanos));
+    }
+
+    /** A part that lacks replicas fails early by a share of its waiting time, which a move must not reset. */
+    private Request createMovedRequest(long nowNanos) {
+        long waitMicros = NANOSECONDS.toMicros(nowNanos - tasks.getFirst().sentNanos);
+        return partRequest.toBuilder()
+                .setPart(partRequest.getPart().toBuilder().setPreviousWaitMicros(waitMicros))
+                .build();
+    }
+
+    void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {
+        task.isReplacedForHealth = trigger == Trigger.HEALTH;
+        NodeModel node = selectCoordinator(nowNanos);
+        if (!isObsolete() && hasSpareCapacity(node) && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
+            history.addRevision(trigger, reason, task.history, 0, nowNanos);
+            startTask(node, nowNanos);
+        }
+    }
+
+    /**
+     * Moves the part to another coordinator. Once several have failed alike, it moves only after half of its time, in case
+     * the replicas have returned for some. The last coordinator keeps enough time to name the replicas in its failure.
+     */
+    void onReplicasUnreachable(PartTask task, String peerName, long nowNanos) {
+        task.lackedReplicas = true;
+        long slackNanos = task.getSlackNanos(nowNanos);
+        if (isObsolete() || !task.equals(tasks.getLast()) || slackNanos < sweep.request.getTimeoutNanos() / 4) {
+            return;
+        }
+        NodeModel node = selectCoordinator(nowNanos);
+        if (moveCount >= MAX_PROMPT_MOVE_COUNT || hasLackedReplicas(node)) {
+            if (task.getElapsedNanos(nowNanos) < slackNanos) {
+                return;
+            }
+            node = router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), List.of(task), nowNanos);
+        }
+        if (node.isUsable() && !task.runsOnMachineOf(node)) {
+            movePart(task, node, peerName, nowNanos);
+        }
+    }
+
+    private void movePart(PartTask task, NodeModel node, String peerName, long nowNanos) {
+        moveCount++;
+        history.addRevision(
+                Trigger.HEALTH, task.getNode() + " cannot reach the " + peerName, task.history, 0, nowNanos);
+        task.tracker.cancelTask(task, nowNanos);
+        startTask(node, nowNanos);
+    }
+
+    private boolean hasLackedReplicas(NodeModel node) {
+        return tasks.stream().anyMatch(task -> task.lackedReplicas && task.runsOnMachineOf(node));
+    }
+
+    /** Starts a task once a coordinator is usable, if none was when the last task failed. */
+    void restartIfIdle(long nowNanos) {
+        for (PartTask task : tasks) {
+            if (task.getState() != TaskStatus.State.RUNNING && !task.equals(winner)) {
+                task.discardResult();
+            }
+            // A lost task may still run. Its replacement has attached to the part by now, if they share a coordinator.
+            if (task.getState() == TaskStatus.State.LOST
+                    && !task.equals(tasks.getLast())
+                    && tasks.getLast().wasReported()) {
+                task.sendCancellation();
+            }
+        }
+        cancelSurplusTask(nowNanos);
+        PartTask lastTask = tasks.getLast();
+        if (isObsolete() || (lastTask.getState() == TaskStatus.State.RUNNING && !lastTask.isReplacedForHealth)) {
+            return;
+        }
+        NodeModel node = selectCoordinator(nowNanos);
+        if (hasSpareCapacity(node) || (countRunningTasks() == 0 && !node.isSuspect())) {
+            // On a coordinator that still runs the part, the new task attaches to it.
+            startTask(node, nowNanos);
+        }
+    }
+
+    /** Keeps only the copy that has run longer, once a replaced task's coordinator has recovered. */
+    private void cancelSurplusTask(long nowNanos) {
+        if (tasks.size() < 2) {
+            return;
+        }
+        PartTask original = tasks.get(tasks.size() - 2);
+        PartTask copy = tasks.getLast();
+        if (original.getState() == TaskStatus.State.RUNNING
+                && original.isReplacedForHealth
+                && copy.isResponsible()
+                && hasSpareCapacity(original.getNode())) {
+            boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
+            if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
+                copy.tracker.cancelTask(copy, nowNanos);
+                startTask(original.getNode(), nowNanos);
+            }
+            original.tracker.cancelTask(original, nowNanos);
+        }
+    }
+
+    private static boolean hasSpareCapacity(NodeModel node) {
+        return node.isUsable()
+                && CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
+    }
+
+    private long countRunningTasks() {
+        return tasks.stream()
+                .filter(task -> task.getState() == TaskStatus.State.RUNNING)
+                .count();
+    }
+
+    void onResult(PartTask task) {
+        if (!isObsolete()) {
+            winner = task;
+            task.history.committedRowCount = task.history.rowCount;
+            sweep.runStep(sweep::onPartResult);
+        }
+    }
+
+    void onFailure(PartTask task, Failure failure, long nowNanos) {
+        // A copy can be refused for the load that the original causes, and a replaced task for its coordinator's
+        // trouble.
+        boolean hasOtherChance = tasks.stream()
+                .anyMatch(other -> other.getState() == TaskStatus.State.RUNNING
+                        && (task.isReplaced() || !other.getNode().isSuspect()));
+        if (isObsolete() || hasOtherChance) {
+            return;
+        }
+        if (failure.getCode().equals(ErrorCode.CATALOG_UNAVAILABLE.name())) {
+            // The root has pinned, so the fault may be that coordinator's alone.
+            task.lackedReplicas = true;
+            NodeModel node = selectCoordinator(nowNanos);
+            if (node.isUsable() && !hasLackedReplicas(node)) {
+                movePart(task, node, "catalog", nowNanos);
+                return;
+            }
+        }
+        sweep.fail(failure);
+    }
+
+    /** Lets the coordinators forget the part. They do so by themselves at its deadline. */
+    void release(long nowNanos) {
+        released = true;
+        for (PartTask task : tasks) {
+            if (task.getState() == TaskStatus.State.LOST) {
+                task.sendCancellation();
+            }
+            task.tracker.cancelTask(task, nowNanos);
+        }
+        if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS) {
+            winner.sendCancellation();
+        }
+        if (!sweep.isEnded()) {
+            // A rebase has replaced this source.
+            tasks.forEach(PartTask::discardResult);
+        }
+    }
+
+    /** Returns whether the part cannot finish under its rule version. */
+    boolean lacksRuleVersion() {
+        return winner == null && tasks.getLast().lacksRuleVersion;
+    }
+
+    boolean isObsolete() {
+        return winner != null || released || sweep.isEnded();
+    }
+
+    long getDeadlineNanos() {
+        return sweep.request.deadlineNanos();
+    }
+
+    @Nullable
+    ResultPages findResult() {
+        return winner == null ? null : winner.result;
+    }
+
+    long getReadRowCount() {
+        return tasks.stream().mapToLong(task -> task.readRowCount).max().orElse(0);
+    }
+
+    String getCoordinatorId() {
+        return requireNonNullElse(winner, tasks.getLast()).getNode().getId();
+    }
+
+    int getPartReplanCount() {
+        return winner == null
+                ? 0
+                : requireNonNull(winner.result.findCompleteSummary()).getReplanCount();
+    }
+
+    /** Appends the trace of the winning part, if it sent one. */
+    void writePartTrace(QueryTrace.Builder trace, long originNanos) {
+        ResultSummary summary = winner == null ? null : winner.result.findCompleteSummary();
+        if (winner != null && summary != null && summary.hasTrace()) {
+            Traces.appendPart(trace, summary.getTrace(), PlanHistory.toMillis(winner.sentNanos - originNanos));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.shunt.query.execution.sweep;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.CoordinatorStatus;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.execution.task.RemoteTask;
+import io.shunt.query.execution.task.TaskTracker;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.plan.Fragment;
+import io.shunt.query.replan.Trigger;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The request for a part of a sweep, to one coordinator. */
+public final class PartTask extends RemoteTask {
+    ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
+    final PlanHistory.Entry history;
+    /** The task was replaced because its coordinator was silent or stalling. */
+    boolean isReplacedForHealth;
+
+    /** The task's coordinator has reported that it cannot reach the replicas of the scans, or those of the catalog. */
+    boolean lackedReplicas;
+
+    /** The task's coordinator has reported that its workers have dropped the rule version. */
+    boolean lacksRuleVersion;
+
+    long readRowCount;
+
+    private final ExchangeSource source;
+    private long receivedBytes;
+    private long parseTimeoutNanos;
+    private boolean hasSentCancellation;
+
+    PartTask(
+            TaskTracker tracker,
+            Fragment fragment,
+            NodeModel node,
+            ExchangeSource source,
+            PlanHistory planHistory,
+            @Nullable PartTask replacedTask,
+            long nowNanos) {
+        super(tracker, fragment, Lane.SWEEP, node, nowNanos);
+        this.source = source;
+        this.history = planHistory.addEntry(this, replacedTask == null ? null : replacedTask.history);
+    }
+
+    public static WorkerLoad toNodeLoad(CoordinatorStatus status) {
+        return WorkerLoad.newBuilder()
+                .setUtilization(status.getLoad())
+                .setDraining(status.getDraining())
+                .build();
+    }
+
+    /** The part's deadline is earlier by a round trip, so that the cause of its timeout still reaches the root. */
+    void send(Request request) {
+        long slackNanos = getSlackNanos(sentNanos);
+        long timeoutNanos =
+                slackNanos - Math.min(slackNanos / 50, (long) getNode().getRoundTripNanos() + MILLISECONDS.toNanos(5));
+        if (request.getSerializedSize() > MAX_ORDERED_REQUEST_BYTES) {
+            parseTimeoutNanos = tracker.getConfig().getStepNanos(slackNanos);
+        }
+        Request.Builder message =
+                request.toBuilder().setId(id).setTimeoutMicros(Math.max(1, NANOSECONDS.toMicros(timeoutNanos)));
+        tracker.startTask(
+                this, Envelope.newBuilder().setClient(ClientMessage.newBuilder().setRequest(message)), 0);
+    }
+
+    public void onMessage(ClientMessage message, long nowNanos) {
+        recordReport(nowNanos);
+        if (message.getResponse().hasFailure()) {
+            tracker.endTask(this, State.CANCELLED, nowNanos);
+            source.onFailure(this, message.getResponse().getFailure(), nowNanos);
+            return;
+        }
+        readRowCount = Math.max(readRowCount, message.getProgress().getReadRowCount());
+        lacksRuleVersion |= message.getProgress().getLacksRuleVersion();
+        result.add(message);
+        receivedBytes += message.getSerializedSize();
+        ResultSummary summary = result.findCompleteSummary();
+        if (summary != null) {
+            history.rowCount = (int) summary.getRowCount();
+            tracker.endTask(this, State.COMPLETED, nowNanos);
+            source.onResult(this);
+        } else if (message.getProgress().getLacksReplicas()) {
+            source.onReplicasUnreachable(this, "replicas", nowNanos);
+        } else if (message.getProgress().getLacksCatalog()) {
+            source.onReplicasUnreachable(this, "catalog", nowNanos);
+        }
+    }
+
+    /** Frees the pages of an ended task, which the sweep's history would otherwise retain. */
+    void discardResult() {
+        if (receivedBytes > 0) {
+            result = new ResultPages(ByteBuffer::allocateDirect);
+            receivedBytes = 0;
+        }
+    }
+
+    /** Returns whether {@code other} is an event loop of the same coordinator. */
+    boolean runsOnMachineOf(NodeModel other) {
+        return LoopIds.getNodeId(getNode().getId()).equals(LoopIds.getNodeId(other.getId()));
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    @Override
+    protected boolean isObsolete() {
+        return source.isObsolete();
+    }
+
+    @Override
+    protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
+        source.onTaskReplaced(this, trigger, reason, nowNanos);
+    }
+
+    @Override
+    protected boolean precedesProbe(long probeNanos) {
+        return sentNanos + (wasReported() ? 0 : parseTimeoutNanos) < probeNanos;
+    }
+
+    @Override
+    protected void sendCancellation() {
+        if (hasSentCancellation) {
+            return;
+        }
+        hasSentCancellation = true;
+        tracker.getHealth()
+                .send(
+                        getNode(),
+                        Envelope.newBuilder()
+                                .setClient(ClientMessage.newBuilder().setCancelRequestId(id)));
+    }
+
+    @Override
+    public long getSlackNanos(long nowNanos) {
+        return source.getDeadlineNanos() - nowNanos;
+    }
+
+    @Override
+    public boolean isReplacement() {
+        return history.getRevisionIndex() > 0;
+    }
+
+    @Override
+    public boolean exceededEstimate() {
+        return false;
+    }
+}

@@ -1,0 +1,304 @@
+package io.shunt.query.execution.sweep;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.ResultPages;
+import io.shunt.protocol.codec.RuleCodec;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.RecallQuery;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.admission.PinRounds;
+import io.shunt.query.execution.ClientRequest;
+import io.shunt.query.execution.QueryExecution;
+import io.shunt.query.execution.QueryTracker;
+import io.shunt.query.execution.delta.DeltaService;
+import io.shunt.query.execution.pipeline.PipelineFactory;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.read.RowCounter;
+import io.shunt.query.execution.result.PartAggregation;
+import io.shunt.query.execution.task.RemoteTask;
+import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.execution.trace.RequestTimeline;
+import io.shunt.query.plan.Plan;
+import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Planner;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.ScanFilter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root of a sweep. It pins once, has each part computed by the coordinator of its shard, and merges results that all
+ * have the same snapshot.
+ */
+public final class SweepExecution extends QueryExecution {
+    /**
+     * Most sweeps end within this time. One that runs longer counts its rows and may need a newer version, and a repeat of
+     * its call finds its finished parts for as long.
+     */
+    static final long SHORT_SWEEP_NANOS = MILLISECONDS.toNanos(500);
+
+    private final SweepQuery query;
+    private final PinRounds pins;
+    private final PartRouter router;
+    private final DeltaService deltas;
+    private final PlanHistory history;
+    private final List<ExchangeSource> sources = new ArrayList<>();
+    private final MemoryBudget.Reservation memory;
+    private long reservedBytes;
+    private @Nullable Plan plan;
+    private long versionCheckedNanos;
+    private boolean hasStartedCounting;
+
+    /** Throws {@link ShuntException} if the window or the filter is invalid. */
+    public SweepExecution(
+            ClientRequest request, QueryTracker tracker, PipelineFactory pipelines, PinRounds pins, PartRouter router) {
+        super(request, tracker);
+        this.query = request.message().getSweep();
+        this.pins = pins;
+        this.router = router;
+        this.deltas = pipelines.getDeltaService();
+        this.history = tracker.createHistory();
+        this.memory = pipelines.createReservation(getQueryId());
+        Instant from = ScanCodec.decodeTime(query.getFrom());
+        Instant to = ScanCodec.decodeTime(query.getTo());
+        if (to.isBefore(from)) {
+            throw ShuntException.invalidArgument("to=" + to + " is before from=" + from);
+        }
+        if (query.getWhere().getSerializedSize() > Limits.MAX_FILTER_BYTES) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "where has %d bytes, expected at most %d"
+                            .formatted(query.getWhere().getSerializedSize(), Limits.MAX_FILTER_BYTES));
+        }
+        if (query.hasWhere()) {
+            ScanFilter.validate(RuleCodec.decode(query.getWhere()));
+        }
+    }
+
+    public static void checkRowCount(long rowCount) {
+        if (rowCount > Limits.MAX_ROWS_PER_SWEEP) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the sweep selects over %d rows; narrow its window, stations or filter"
+                            .formatted(Limits.MAX_ROWS_PER_SWEEP));
+        }
+    }
+
+    /** Returns the heap that a sweep's {@code where} and proposal take in its root, and again in each part. */
+    static long estimateRequestBytes(SweepQuery query) {
+        return ScanFilter.estimateParsedBytes(query.getWhere())
+                + query.getRecall().getProposal().size();
+    }
+
+    @Override
+    protected void start(long nowNanos) {
+        memory.reserve(estimateRequestBytes(query));
+        versionCheckedNanos = nowNanos;
+        requestPin(pins, this::onPinned);
+    }
+
+    /** Parts start after the pin, because its topology has every station and replica address that a writer used. */
+    private void onPinned(Pin pin) {
+        pin.topology()
+                .checkStationsKnown(
+                        ScanCodec.decodeTime(query.getFrom()), tracker.getLoop().wallTimeMillis());
+        long nowNanos = nanoTime();
+        List<String> previousCoordinators =
+                sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
+        List<ExchangeSource> previousSources = List.copyOf(sources);
+        plan = Planner.planSweep(query, Snapshot.of(pin), router.getLayout());
+        checkScorerChange(pin);
+        List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
+        sources.clear();
+        for (PlanNode.Exchange.Part part : parts) {
+            String previousCoordinator =
+                    previousCoordinators.size() == parts.size() ? previousCoordinators.get(sources.size()) : null;
+            sources.add(new ExchangeSource(this, router, history, part, createPartRequest(part, plan.getSnapshot())));
+            sources.getLast().start(previousCoordinator, nowNanos);
+        }
+        previousSources.forEach(source -> source.release(nowNanos));
+        if (request.message().getProgressIntervalMicros() > 0) {
+            sendProgress(nowNanos);
+        }
+        onPartResult();
+    }
+
+    /** A recall scores with the active scorers only, so it would miss the scans whose verdicts other scorers decided. A preview compares no past verdicts. */
+    private void checkScorerChange(Pin pin) {
+        RecallQuery recall = query.getRecall();
+        long changeVersion = pin.topology().getState().getScorerChangeVersion();
+        if (query.hasRecall()
+                && recall.getSinceVersion() <= changeVersion
+                && recall.getProposal().isEmpty()
+                && !recall.getIgnoresScorerChange()) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    ("since_version=%d spans a change of scorers under rule_version=%d, and a recall cannot list the verdicts that this changed."
+                                    + " A sweep lists the scans that are flagged now. To list the effect of the rule changes alone, set ignore_scorer_change (--ignore-scorer-change)")
+                            .formatted(recall.getSinceVersion(), changeVersion));
+        }
+    }
+
+    private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot) {
+        return Request.newBuilder()
+                .setProgressIntervalMicros(query.hasRecall() ? request.message().getProgressIntervalMicros() : 0)
+                .setSweep(query.toBuilder()
+                        .setQueryId(getQueryId())
+                        .clearCallId()
+                        .clearPartCoordinators()
+                        .setAllStations(false)
+                        .clearStations()
+                        .addAllStations(part.stations()))
+                .setPart(PartQuery.newBuilder()
+                        .setRuleVersion(snapshot.ruleVersion())
+                        .setContentHash(snapshot.contentHash())
+                        .setMatchingVersion(snapshot.matchingVersion())
+                        .setScorerDigest(snapshot.scorerDigest())
+                        .addAllScorerNames(snapshot.scorerNames())
+                        .setTopologyEpoch(router.getLayout().getTopology().getEpoch())
+                        .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
+                        .setCallId(query.getCallId()))
+                .build();
+    }
+
+    private void reserveResultBytes() {
+        long resultBytes = history.sumPartResultBytes();
+        memory.reserve(resultBytes - reservedBytes);
+        reservedBytes = resultBytes;
+    }
+
+    void onPartResult() {
+        Snapshot snapshot = requireNonNull(plan).getSnapshot();
+        List<ResultPages> results = new ArrayList<>(sources.size());
+        long rowCount = 0;
+        for (ExchangeSource source : sources) {
+            ResultPages result = source.findResult();
+            if (result == null) {
+                continue;
+            }
+            ResultSummary summary = requireNonNull(result.findCompleteSummary());
+            if (summary.getRuleVersion() != snapshot.ruleVersion()
+                    || summary.getScorerDigest() != snapshot.scorerDigest()) {
+                // Another root of the same call has rebased the part. A new pin has at least that root's version.
+                requestPin(pins, this::onPinned);
+                return;
+            }
+            results.add(result);
+            // A recall counts far more rows than it holds.
+            rowCount += query.hasRecall()
+                    ? result.listPages().stream().mapToLong(List::size).sum()
+                    : summary.getRowCount();
+            checkRowCount(rowCount);
+        }
+        if (results.size() == sources.size()) {
+            reserveResultBytes();
+            respond(ResultSummary.newBuilder(), new PartAggregation(results, reservedBytes, deltas));
+        } else {
+            stopResponding();
+        }
+    }
+
+    @Override
+    protected void onTick(long nowNanos) {
+        reserveResultBytes();
+        if (nowNanos - versionCheckedNanos > SHORT_SWEEP_NANOS
+                && sources.stream().anyMatch(ExchangeSource::lacksRuleVersion)) {
+            versionCheckedNanos = nowNanos;
+            pins.add(pin -> runStep(() -> {
+                if (!isResponding() && pin.ruleVersion() > getRuleVersion()) {
+                    onPinned(pin);
+                }
+            }));
+        }
+        sources.forEach(source -> source.restartIfIdle(nowNanos));
+        if (plan != null
+                && !hasStartedCounting
+                && !query.hasRecall()
+                && nowNanos - request.arrivalNanos() > SHORT_SWEEP_NANOS) {
+            hasStartedCounting = true;
+            RowCounter.startCounting(
+                    this,
+                    plan.getSnapshot(),
+                    router.getTaskTracker(),
+                    router.getLayout().getTopology(),
+                    nowNanos);
+        }
+    }
+
+    @Override
+    protected void onEnded(long nowNanos) {
+        memory.release();
+        if (getFailure() != null || request.message().getProgressIntervalMicros() == 0) {
+            sources.forEach(source -> source.release(nowNanos));
+        } else if (request.deadlineNanos() - nowNanos > SHORT_SWEEP_NANOS) {
+            tracker.getLoop().schedule(SHORT_SWEEP_NANOS, () -> sources.forEach(source -> source.release(nanoTime())));
+        }
+    }
+
+    @Override
+    protected List<String> listPartCoordinators() {
+        return sources.stream().map(ExchangeSource::getCoordinatorId).toList();
+    }
+
+    @Override
+    protected long getReadRowCount() {
+        return sources.stream().mapToLong(ExchangeSource::getReadRowCount).sum();
+    }
+
+    @Override
+    protected Failure describeDelay() {
+        RemoteTask task = history.findAwaitedTask();
+        return Failures.create(
+                ErrorCode.DEADLINE_EXCEEDED,
+                task == null || task.getNode().isSuspect()
+                        ? "cause=silence: no coordinator of a part answered"
+                        : "cause=queue: waiting for " + task);
+    }
+
+    @Override
+    public @Nullable Plan findPlan() {
+        return plan;
+    }
+
+    @Override
+    protected @Nullable RowPipeline findPipeline() {
+        return null;
+    }
+
+    @Override
+    protected void writeHistory(QueryTrace.Builder trace, long nowNanos) {
+        history.writeTo(trace, request.arrivalNanos(), nowNanos);
+        sources.forEach(source -> source.writePartTrace(trace, request.arrivalNanos()));
+    }
+
+    @Override
+    protected @Nullable RequestTimeline buildTimeline() {
+        RemoteTask task = history.findAwaitedTask();
+        RequestTimeline timeline = buildTimeline(task);
+        // The timelines of the parts begin at the pin, and a silent coordinator has none.
+        boolean wasPinnedLate =
+                timeline.pinnedNanos() > timeline.sentNanos() + (timeline.endNanos() - timeline.sentNanos()) / 2;
+        return wasPinnedLate || (task != null && task.getNode().isSuspect()) ? timeline : null;
+    }
+
+    @Override
+    public int getReplanCount() {
+        return history.getReplanCount()
+                + sources.stream().mapToInt(ExchangeSource::getPartReplanCount).sum();
+    }
+}

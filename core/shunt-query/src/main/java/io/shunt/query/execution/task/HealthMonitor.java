@@ -1,0 +1,299 @@
+package io.shunt.query.execution.task;
+
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodePool;
+import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.plan.ShardLayout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells silent nodes from busy ones, once for all queries. A node is suspect from an unanswered probe or a closed
+ * connection until its next message, and is probed meanwhile.
+ */
+public final class HealthMonitor {
+
+    private final NodeContext context;
+    private final SchedulerConfig config;
+    private final CostModel model;
+    private final Peer localPeer;
+    private final Map<String, Link> linkById = new LinkedHashMap<>();
+    private final Set<Link> probedLinks = new LinkedHashSet<>();
+    private final LongAdder probeCount;
+    private final LongAdder suspicionCount;
+    private long newestRuleVersion;
+    private long stallEndNanos;
+
+    private static final class Link {
+        private final NodeModel node;
+        private final Peer peer;
+        private boolean hasReplied;
+        /** The time of the last probe or reply. */
+        private long contactedAtNanos;
+
+        private long lateSinceNanos = Long.MAX_VALUE;
+        private Cancellable recoveryProbe = () -> {};
+
+        Link(NodeModel node, Peer peer) {
+            this.node = node;
+            this.peer = peer;
+        }
+    }
+
+    /** {@code localPeer} reaches this coordinator itself. */
+    public HealthMonitor(NodeContext context, SchedulerConfig config, CostModel model, Peer localPeer) {
+        this.context = context;
+        this.config = config;
+        this.model = model;
+        this.localPeer = localPeer;
+        probeCount = context.metrics().getCounter("probes_total");
+        suspicionCount = context.metrics().getCounter("worker_suspicions_total");
+        context.metrics().registerGauge("suspect_workers", () ->
+                (double) streamSuspectWorkers().count());
+    }
+
+    public void setLayout(ShardLayout layout) {
+        Topology topology = layout.getTopology();
+        model.setWorkerShare(layout.getWorkerShare());
+        for (Link link : List.copyOf(linkById.values())) {
+            if (topology.findMember(link.node.getId()) == null) {
+                linkById.remove(link.node.getId());
+                link.node.markSuspect(0);
+                link.recoveryProbe.cancel();
+                probedLinks.remove(link);
+            }
+        }
+        for (Member member : topology.getLoops()) {
+            if (member.getRole() == NodeRole.CATALOG) {
+                continue;
+            }
+            Peer peer = member.getId().equals(context.nodeId())
+                    ? localPeer
+                    : context.network().getPeer(member.getId());
+            linkById.computeIfAbsent(member.getId(), _ -> new Link(new NodeModel(member), peer))
+                    .node
+                    .setMember(member);
+        }
+        List<Member> intakeWorkers = topology.getMembers(NodeRole.INTAKE);
+        List<Member> joinWorkers = Stream.of(NodeRole.RULE, NodeRole.MIXED)
+                .flatMap(role -> topology.getMembers(role).stream())
+                .toList();
+        setPoolNodes(model.getIntakePool(), intakeWorkers, layout);
+        // Connecting now keeps the handshakes off the path of the first queries and of the first failover.
+        setPoolNodes(model.getJoinPool(), joinWorkers, layout).forEach(this::connect);
+        intakeWorkers.forEach(this::connect);
+        for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
+            layout.listCoordinators(shardIndex).stream().limit(2).forEach(this::connect);
+        }
+    }
+
+    private List<Member> setPoolNodes(NodePool pool, List<Member> workers, ShardLayout layout) {
+        List<Member> shardWorkers = layout.selectWorkers(workers, context.nodeId(), config.joinWorkersPerShard);
+        pool.setNodes(shuffleNodes(shardWorkers), shuffleNodes(workers));
+        return shardWorkers;
+    }
+
+    /** A sample is a run of this list, so neighbors must not share a rack. */
+    private List<NodeModel> shuffleNodes(List<Member> members) {
+        List<NodeModel> nodes = new ArrayList<>(members.size());
+        members.forEach(member -> nodes.add(requireNonNull(findNode(member.getId()))));
+        Collections.shuffle(nodes, context.loop().random());
+        return nodes;
+    }
+
+    private void connect(Member member) {
+        Link link = requireNonNull(linkById.get(member.getId()));
+        if (!link.hasReplied && !link.peer.equals(localPeer)) {
+            markSuspect(link.node, context.loop().nanoTime());
+        }
+    }
+
+    /** Returns null for a node that is not a member. */
+    public @Nullable NodeModel findNode(String nodeId) {
+        Link link = linkById.get(nodeId);
+        return link == null ? null : link.node;
+    }
+
+    /** Returns the node to which this coordinator sends through {@code peer}, or null for any other connection. */
+    public @Nullable NodeModel findNode(Peer peer) {
+        Link link = linkById.get(peer.getId());
+        return link != null && link.peer.equals(peer) ? link.node : null;
+    }
+
+    /** Returns whether a worker that this coordinator needs has never replied. */
+    public boolean hasUnreachedWorker() {
+        return streamSuspectWorkers().anyMatch(link -> !link.hasReplied);
+    }
+
+    private Stream<Link> streamSuspectWorkers() {
+        return linkById.values().stream()
+                .filter(link -> link.node.isSuspect() && link.node.getMember().getRole() != NodeRole.COORDINATOR);
+    }
+
+    /** Returns for how long silent replicas have left {@code group} without a read quorum, or 0. */
+    public long getUnreachableNanos(ReplicaGroup group, long nowNanos) {
+        int availableCount = 0;
+        long silentNanos = Long.MAX_VALUE;
+        for (String nodeId : group.getReplicasList()) {
+            NodeModel node = findNode(nodeId);
+            if (node != null && node.isSuspect()) {
+                silentNanos = Math.min(silentNanos, node.getFailedNanos(nowNanos));
+            } else if (node != null && !node.hasRefusedRead(nowNanos)) {
+                availableCount++;
+            }
+        }
+        return availableCount >= group.getReadQuorum() || silentNanos == Long.MAX_VALUE ? 0 : silentNanos;
+    }
+
+    public void send(NodeModel node, Envelope.Builder envelope) {
+        Link link = linkById.get(node.getId());
+        if (link != null) {
+            link.peer.send(envelope.build());
+        }
+    }
+
+    /** Notes that workers will be asked for {@code ruleVersion}, so that their later reports tell whether they lack it. */
+    public void recordRuleVersion(long ruleVersion) {
+        newestRuleVersion = Math.max(newestRuleVersion, ruleVersion);
+    }
+
+    void recordOwnStall(long stallNanos, long nowNanos) {
+        stallEndNanos = nowNanos;
+        probedLinks.forEach(link -> link.contactedAtNanos = Math.min(nowNanos, link.contactedAtNanos + stallNanos));
+    }
+
+    void recordReply(NodeModel node, WorkerLoad load, long nowNanos) {
+        Link link = requireNonNull(linkById.get(node.getId()));
+        link.hasReplied = true;
+        link.contactedAtNanos = nowNanos;
+        if (node.isSuspect()) {
+            link.recoveryProbe.cancel();
+        }
+        probedLinks.remove(link);
+        node.recordLoad(load, newestRuleVersion, nowNanos);
+    }
+
+    /** Records the latency of a reply to a message of {@code sentNanos}, less the time that the node held it. */
+    void recordRoundTrip(NodeModel node, long sentNanos, long heldNanos, long nowNanos, long delayNanos) {
+        if (sentNanos < stallEndNanos) {
+            return;
+        }
+        // A reply waits up to a tick here.
+        long roundTripNanos = nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos);
+        if (node.getMember().getRole() == NodeRole.COORDINATOR) {
+            recordLateness(node, sentNanos, roundTripNanos > getProbeTimeoutNanos(), nowNanos);
+        } else {
+            node.recordRoundTrip(roundTripNanos);
+        }
+    }
+
+    /**
+     * A coordinator is probed only when it is quiet or avoided, so its samples have no meaningful mean. A late answer may
+     * follow a pause that is over, and only a probe that is sent after it shows a lasting delay.
+     */
+    private void recordLateness(NodeModel node, long sentNanos, boolean isLate, long nowNanos) {
+        Link link = requireNonNull(linkById.get(node.getId()));
+        node.recordLateness(isLate && sentNanos >= link.lateSinceNanos, nowNanos);
+        if (!isLate) {
+            link.lateSinceNanos = Long.MAX_VALUE;
+        } else if (link.lateSinceNanos == Long.MAX_VALUE) {
+            link.lateSinceNanos = nowNanos;
+            probe(node, nowNanos);
+        }
+    }
+
+    private double getProbeTimeoutNanos() {
+        return config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos();
+    }
+
+    /** Asks a node for its load and its tasks, unless a probe is unanswered. */
+    void probe(NodeModel node, long nowNanos) {
+        Link link = linkById.get(node.getId());
+        if (link != null && !node.isSuspect() && probedLinks.add(link)) {
+            sendProbe(link, nowNanos);
+        }
+    }
+
+    /** Probes a node that gets no work because of its last report, if that report is old. */
+    public void refresh(NodeModel node, long nowNanos) {
+        Link link = linkById.get(node.getId());
+        if (link != null && nowNanos - link.contactedAtNanos > config.memoryNanos) {
+            probe(node, nowNanos);
+        }
+    }
+
+    /** Returns whether a healthy node of {@code pool} has replied lately, and probes the quiet ones that precede it. */
+    public boolean probeForResponsiveNode(NodePool pool, boolean needsScorers, long nowNanos) {
+        for (NodeModel node : pool.getNodes()) {
+            refresh(node, nowNanos);
+            if (node.isHealthy()
+                    && !probedLinks.contains(linkById.get(node.getId()))
+                    && !(needsScorers && node.getLoad().getCannotScore())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isProbing() {
+        return !probedLinks.isEmpty();
+    }
+
+    public void checkProbes(long nowNanos) {
+        for (Link link : List.copyOf(probedLinks)) {
+
+            if (nowNanos - link.contactedAtNanos > getProbeTimeoutNanos()) {
+                suspicionCount.increment();
+                markSuspect(link.node, link.contactedAtNanos);
+            }
+        }
+    }
+
+    public void markSuspect(NodeModel node, long silentSinceNanos) {
+        Link link = linkById.get(node.getId());
+        if (link != null && !node.isSuspect()) {
+            probedLinks.remove(link);
+            node.markSuspect(silentSinceNanos);
+            scheduleRecoveryProbe(link);
+        }
+    }
+
+    private void scheduleRecoveryProbe(Link link) {
+        EventLoop loop = context.loop();
+        long intervalNanos = 2 * config.silenceNanos + config.tickNanos + link.node.getFailedNanos(loop.nanoTime()) / 4;
+        link.recoveryProbe = loop.schedule(Math.min(intervalNanos, NodeModel.FAULT_MEMORY_NANOS), () -> {
+            sendProbe(link, loop.nanoTime());
+            scheduleRecoveryProbe(link);
+        });
+    }
+
+    private void sendProbe(Link link, long nowNanos) {
+        probeCount.increment();
+        link.contactedAtNanos = nowNanos;
+        send(
+                link.node,
+                Envelope.newBuilder().setExecution(ExecutionMessage.newBuilder().setProbe(nowNanos)));
+    }
+}

@@ -1,0 +1,40 @@
+package io.shunt.query.execution.trace;
+
+import io.shunt.protocol.wire.QueryTrace;
+
+/** Merges the traces of a sweep's parts into that of its root. */
+public final class Traces {
+    private Traces() {}
+
+    /** Appends the revisions and attempts of a part that started {@code startMs} into {@code trace}. */
+    public static void appendPart(QueryTrace.Builder trace, QueryTrace part, double startMs) {
+        int attemptOffset = trace.getAttemptsCount();
+        int revisionOffset = trace.getRevisionsCount() - 1;
+        if (trace.getLogicalPlan().startsWith("Exchange")) {
+            trace.setLogicalPlan(part.getLogicalPlan() + " -> " + trace.getLogicalPlan());
+        }
+        trace.getRevisionsBuilder(0).addAllRewrites(part.getRevisions(0).getRewritesList());
+        for (QueryTrace.Revision revision : part.getRevisionsList().subList(1, part.getRevisionsCount())) {
+            trace.addRevisions(revision.toBuilder()
+                    .setAtMs(addMillis(startMs, revision.getAtMs()))
+                    .clearReplacedAttempts()
+                    .addAllReplacedAttempts(revision.getReplacedAttemptsList().stream()
+                            .map(id -> id + attemptOffset)
+                            .toList()));
+        }
+        for (QueryTrace.Attempt attempt : part.getAttemptsList()) {
+            trace.addAttempts(attempt.toBuilder()
+                    .setId(attempt.getId() + attemptOffset)
+                    .setRevision(attempt.getRevision() == 0 ? 0 : attempt.getRevision() + revisionOffset)
+                    .setStartMs(addMillis(startMs, attempt.getStartMs()))
+                    .setFirstReplyMs(
+                            attempt.getFirstReplyMs() == -1 ? -1 : addMillis(startMs, attempt.getFirstReplyMs()))
+                    .setEndMs(addMillis(startMs, attempt.getEndMs())));
+        }
+    }
+
+    /** What a part did before this root attached to it counts as done at time 0. */
+    private static double addMillis(double startMs, double offsetMs) {
+        return PlanHistory.toMillis((long) (Math.max(0, startMs + offsetMs) * 1e6));
+    }
+}
