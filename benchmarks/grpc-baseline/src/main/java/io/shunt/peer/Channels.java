@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.shunt.bench.peer.DelayHandler;
 import io.shunt.node.config.Address;
 import io.shunt.transport.NettyEventLoop;
 import java.io.IOException;

@@ -9,9 +9,9 @@ import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.Status;
-import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
+import io.shunt.bench.peer.PeerResults;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.peer.wire.QueryBatch;
 import io.shunt.peer.wire.ResponseBatch;
@@ -21,7 +21,6 @@ import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -33,7 +32,6 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.ScanRange;
-import io.shunt.protocol.wire.ScanRecord;
 import io.shunt.protocol.wire.SweepQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,15 +56,7 @@ final class PeerCoordinator {
     /** An input row, and its verdict as far as it is known. */
     private record Row(ByteString payload, RowVerdict.Builder verdict) {
         static Row create(RowKey key, ByteString payload, ScanParser parser) {
-            ScanFields fields = parser.locateFields(payload);
-            return new Row(
-                    payload,
-                    RowVerdict.newBuilder()
-                            .setKeyHigh(key.high())
-                            .setKeyLow(key.low())
-                            .setStation(fields.getText(ScanRecord.STATION_FIELD_NUMBER))
-                            .setId(fields.getText(ScanRecord.ID_FIELD_NUMBER))
-                            .setParcel(fields.getText(ScanRecord.PARCEL_FIELD_NUMBER)));
+            return new Row(payload, PeerResults.createVerdict(key, parser.locateFields(payload)));
         }
     }
 
@@ -287,22 +277,9 @@ final class PeerCoordinator {
     }
 
     private ResultSummary.Builder summarizeRows(List<Row> rows, long version) {
-        ResultSummary.Builder summary = ResultSummary.newBuilder()
-                .setQueryId(loop.random().nextLong())
-                .setRuleVersion(version)
-                .setRowCount(rows.size())
-                .addScorerNames(Conditions.DEFAULT_SCORER);
-        for (Row row : rows) {
-            RowVerdict verdict = row.verdict().build();
-            summary.addRows(verdict.toByteString());
-            if (verdict.getBlocked()) {
-                summary.setBlockCount(summary.getBlockCount() + 1);
-            } else if (verdict.getRuleIdsCount() > 0) {
-                summary.setInspectCount(summary.getInspectCount() + 1);
-            }
-            verdict.getRuleIdsList()
-                    .forEach(id -> summary.putRuleCounts(id, summary.getRuleCountsOrDefault(id, 0) + 1));
-        }
-        return summary;
+        return PeerResults.summarize(
+                loop.random().nextLong(),
+                version,
+                rows.stream().map(Row::verdict).toList());
     }
 }

@@ -4,16 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.bench.RunPlan;
 import io.shunt.bench.Stack;
+import io.shunt.bench.peer.PeerPlans;
 import io.shunt.cli.ShuntCommand;
 import io.shunt.cli.bench.BenchCommand;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.NettyEventLoop;
-import io.shunt.workload.Fault;
 import io.shunt.workload.Workload;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
@@ -35,28 +33,7 @@ public final class PeerStack implements Stack {
     @Override
     public RunPlan adaptPlan(RunPlan plan) {
         workload = plan.parseWorkload();
-        if (workload.clients().clientInterface() != Workload.ClientInterface.JAVA) {
-            throw new IllegalArgumentException(
-                    "clients.interface must be java, because the peer stack has no HTTP API");
-        }
-        for (Fault fault : workload.faults()) {
-            if (!SUPPORTED_FAULT_KINDS.contains(fault.effect().getKind())) {
-                throw new IllegalArgumentException("fault kind=%s, expected one of %s on the peer stack"
-                        .formatted(fault.effect().getKind(), SUPPORTED_FAULT_KINDS));
-            }
-        }
-        Map<String, String> settings = new TreeMap<>(plan.settings());
-        settings.putAll(PeerTuning.describeOverrides());
-        return new RunPlan(
-                plan.formatVersion(),
-                plan.workloadJson(),
-                "peer",
-                plan.reusesResults(),
-                settings,
-                plan.cpuLimits(),
-                plan.hosts(),
-                plan.auditRowCount(),
-                plan.clockUncertaintyMs());
+        return PeerPlans.adaptPlan(plan, "peer", SUPPORTED_FAULT_KINDS, PeerTuning.describeOverrides());
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * the runs behind the defaults.
  */
 enum PeerTuning {
-    /** The duration of {@link PeerWarmUp}. It must be below the 30 s timeout of a rule change. */
+    /** The duration of the warm-up. It must be below the 30 s timeout of a rule change. */
     WARM_UP_MS(15_000),
     /** How long a busy client gathers screens for one call. 0 sends a call for each. */
     CLIENT_BATCH_MS(20),

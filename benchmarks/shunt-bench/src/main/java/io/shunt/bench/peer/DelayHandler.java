@@ -1,4 +1,4 @@
-package io.shunt.peer;
+package io.shunt.bench.peer;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /** Delays the bytes that one connection sends, in order. It injects round trips and the faults {@code delay} and {@code connection_stall}. */
-final class DelayHandler extends ChannelOutboundHandlerAdapter {
+public final class DelayHandler extends ChannelOutboundHandlerAdapter {
     private record Write(Object message, ChannelPromise promise) {}
 
     private final EventLoop loop;
@@ -20,7 +20,7 @@ final class DelayHandler extends ChannelOutboundHandlerAdapter {
     private List<Write> unflushedWrites = new ArrayList<>();
     private long lastDueNanos;
 
-    DelayHandler(EventLoop loop, LongSupplier delayNanos) {
+    public DelayHandler(EventLoop loop, LongSupplier delayNanos) {
         this.loop = loop;
         this.delayNanos = delayNanos;
     }

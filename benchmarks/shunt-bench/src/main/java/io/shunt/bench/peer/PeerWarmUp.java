@@ -1,4 +1,4 @@
-package io.shunt.peer;
+package io.shunt.bench.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -36,8 +36,10 @@ final class PeerWarmUp {
     private final Workload workload;
     private final ScanGenerator generator;
     private final long startNanos;
+    private final long durationNanos;
 
-    PeerWarmUp(EventLoop loop, ShuntClient client, Workload workload) {
+    PeerWarmUp(EventLoop loop, ShuntClient client, Workload workload, long durationNanos) {
+        this.durationNanos = durationNanos;
         this.loop = loop;
         this.client = client;
         this.workload = workload;
@@ -45,7 +47,7 @@ final class PeerWarmUp {
         startNanos = loop.nanoTime();
     }
 
-    /** Runs concurrent sequences of rounds for {@link PeerTuning#WARM_UP_MS}. Failed queries do not fail the future. */
+    /** Runs concurrent sequences of rounds for {@code durationNanos}. Failed queries do not fail the future. */
     CompletableFuture<Void> start() {
         return CompletableFuture.allOf(Stream.generate(this::runRounds)
                 .limit(Math.max(16, 2L * workload.cluster().getCount(Role.COORDINATOR)))
@@ -54,7 +56,7 @@ final class PeerWarmUp {
 
     private CompletableFuture<?> runRounds() {
         long elapsedNanos = loop.nanoTime() - startNanos;
-        if (elapsedNanos >= PeerTuning.WARM_UP_MS.getNanos()) {
+        if (elapsedNanos >= durationNanos) {
             return CompletableFuture.completedFuture("");
         }
         long timeNanos = elapsedNanos - workload.warmupNanos();
@@ -67,8 +69,10 @@ final class PeerWarmUp {
             queries.add(client.screen(new ScreenRequest(List.of(scan), DEADLINE)));
         }
         Instant windowEnd = generator.toInstant(timeNanos).minus(SWEEP_LAG);
-        queries.add(client.sweep(new SweepRequest(
-                windowEnd.minus(SWEEP_WINDOW), windowEnd, generator.getStations(), null, false, DEADLINE, false)));
+        if (workload.queries().stream().anyMatch(Workload.SweepClass.class::isInstance)) {
+            queries.add(client.sweep(new SweepRequest(
+                    windowEnd.minus(SWEEP_WINDOW), windowEnd, generator.getStations(), null, false, DEADLINE, false)));
+        }
         return CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
                 .handle((_, _) -> "")
                 .thenComposeAsync(_ -> runRounds(), loop::execute);
