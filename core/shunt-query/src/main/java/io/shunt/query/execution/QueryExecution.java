@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.execution.pipeline.PipelineDiagnostics;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.result.Aggregation;
 import io.shunt.query.execution.result.Decisions;
@@ -333,7 +334,7 @@ public abstract class QueryExecution implements EndedQuery {
                 request.arrivalNanos(),
                 pinnedNanos,
                 pipeline == null ? pinnedNanos : pipeline.getInputKnownNanos(),
-                pipeline == null ? pinnedNanos : pipeline.getScoredNanos(),
+                pipeline == null ? pinnedNanos : PipelineDiagnostics.getScoredNanos(pipeline),
                 finishedNanos,
                 endNanos,
                 awaitedTask == null ? null : awaitedTask.getNode().getId(),

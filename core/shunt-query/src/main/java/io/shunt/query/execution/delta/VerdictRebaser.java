@@ -215,7 +215,7 @@ public final class VerdictRebaser {
 
         private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
             for (Change change : changes) {
-                pipeline.setMatch(change.row(), change.match());
+                pipeline.getCommitter().setMatch(change.row(), change.match());
                 pipeline.getLedger().saveVerdict(change.row());
             }
             if (cohortIndex < staleCohorts.size()) {

@@ -43,14 +43,14 @@ public final class BatchTask extends WorkerTask {
         snapshot = head.pipeline.getPlan().getSnapshot();
         stageIndex = head.stageIndex;
         scorerCount = fragment.getScorerCount();
-        dueNanos = head.pipeline.getDueNanos(nowNanos);
-        unboundedDueNanos = head.pipeline.getUnboundedDueNanos(nowNanos);
+        dueNanos = head.pipeline.getTiming().getDueNanos(nowNanos);
+        unboundedDueNanos = head.pipeline.getTiming().getUnboundedDueNanos(nowNanos);
     }
 
     /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
     boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
         // Urgent rows would wait for the reply, and much less urgent ones can cost far more than estimated.
-        if (stage.pipeline.getUnboundedDueNanos(sentNanos) - unboundedDueNanos > SAME_URGENCY_NANOS) {
+        if (stage.pipeline.getTiming().getUnboundedDueNanos(sentNanos) - unboundedDueNanos > SAME_URGENCY_NANOS) {
             return false;
         }
         Attempt attempt = null;
@@ -88,7 +88,8 @@ public final class BatchTask extends WorkerTask {
                 .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
         long deadlineNanos = 0;
         for (Attempt attempt : attempts) {
-            deadlineNanos = Math.max(deadlineNanos, attempt.pipeline.getTaskDeadlineNanos());
+            deadlineNanos =
+                    Math.max(deadlineNanos, attempt.pipeline.getDeadlines().getLatestNanos());
             for (Row row : attempt.rows) {
                 task.addPayloads(row.payload);
                 for (int scorerIndex = 0; scorerIndex < stageIndex; scorerIndex++) {
@@ -120,7 +121,7 @@ public final class BatchTask extends WorkerTask {
         hadCostlyRows = results.hasCostlyRow((scoreWorkNanos + joinWorkNanos) / rowCount);
         int firstRowIndex = 0;
         for (Attempt attempt : attempts) {
-            attempt.pipeline.commitResults(attempt, results, firstRowIndex, nowNanos);
+            attempt.pipeline.getCommitter().commitResults(attempt, results, firstRowIndex, nowNanos);
             firstRowIndex += attempt.rows.size();
             attempt.releaseRows();
         }

@@ -65,10 +65,11 @@ public final class NodeSelector {
         for (int offset = 0, sampleCount = 0; offset < nodes.size() && sampleCount < config.sampleSize; offset++) {
             NodeModel node = nodes.get((firstIndex + offset) % nodes.size());
             int parallelism = node.getLoad().getParallelism();
-            double queuedNanos = node.getQueuedNanos(pipeline.getLane(), pipeline.getDueNanos(nowNanos), nowNanos);
+            double queuedNanos =
+                    node.getQueuedNanos(pipeline.getLane(), pipeline.getTiming().getDueNanos(nowNanos), nowNanos);
             if (queuedNanos
                             >= (parallelism - 1 + config.windowBatchCount * model.getWorkerShare())
-                                    * (pipeline.getMaxBatchNanos() + scoreWaitNanos)
+                                    * (pipeline.getDeadlines().getMaxBatchNanos() + scoreWaitNanos)
                     || node.isSuspect()) {
                 continue;
             }

@@ -1,8 +1,5 @@
 package io.shunt.query.execution.pipeline;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
@@ -10,7 +7,6 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
@@ -23,15 +19,12 @@ import io.shunt.query.execution.delta.VerdictRebaser;
 import io.shunt.query.execution.result.MatchPool;
 import io.shunt.query.execution.result.RecallComparison;
 import io.shunt.query.execution.screen.ScreenGroup;
-import io.shunt.query.execution.task.RemoteTask;
-import io.shunt.query.execution.task.RowResults;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.replan.Trigger;
 import io.shunt.query.scoring.ScoreRecovery;
-import io.shunt.rules.DeltaIndex;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -40,13 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
 public final class RowPipeline implements AdmissionController.Candidate {
-    /** The batch of a long screen that is behind schedule is due after those of screens with deadlines of up to 500 ms, and before most sweeps' tasks. */
-    private static final long MAX_SCREEN_BATCH_DELAY_NANOS = 125_000_000;
 
     private static final int MAX_MOVE_COUNT = 24;
 
-    /** The deadline of the first query, which orders the pipelines. No later query has an earlier one. */
-    final long firstDeadlineNanos;
     /** Orders pipelines that have the same deadline. */
     final long sequence;
     /** Identifies the query to the workers' scorers. All parts of a sweep have the same. */
@@ -60,26 +49,17 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final Listener listener;
     private final List<StageExecution> stages;
     private final RowLedger ledger;
-    private final MatchPool matches;
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
-    private final long timeoutNanos;
-    /** For how long a moved part has waited on other coordinators. */
-    private final long previousWaitNanos;
-    /** The earliest deadline of the queries that still wait. */
-    private long deadlineNanos;
-    /** The latest deadline of the queries. */
-    private long taskDeadlineNanos;
-    /** Null unless the rows belong to several queries. */
-    private @Nullable Function<Row, ClientRequest> rowRequests;
+    private final ResultCommitter committer;
+    private final QueryDeadlines deadlines;
+    private final BatchTiming timing;
 
     private Plan plan;
     private @Nullable RecallComparison comparison;
     private LongSupplier deltaSilence = () -> 0;
     private double expectedRowCount;
-    private long batchDueNanos;
     private long inputKnownNanos = RequestTimeline.NOT_REACHED;
-    private long lastScoredNanos;
     /** Background work reads it, to stop early. */
     private volatile boolean closed;
 
@@ -104,16 +84,12 @@ public final class RowPipeline implements AdmissionController.Candidate {
             Listener listener) {
         this.scheduler = scheduler;
         this.memory = memory;
-        this.matches = new MatchPool(memory);
+
         this.deltas = deltas;
         this.parser = parser;
         this.plan = plan;
-        this.timeoutNanos = request.getTimeoutNanos();
-        this.previousWaitNanos =
-                MICROSECONDS.toNanos(request.message().getPart().getPreviousWaitMicros());
-        this.firstDeadlineNanos = request.deadlineNanos();
-        this.deadlineNanos = firstDeadlineNanos;
-        this.taskDeadlineNanos = firstDeadlineNanos;
+        this.deadlines = new QueryDeadlines(scheduler.getConfig(), request);
+        this.timing = new BatchTiming(this, scheduler, deadlines);
         this.history = history;
         this.listener = listener;
         this.sequence = scheduler.allocateSequence();
@@ -123,6 +99,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.stages = scheduler.createStages(this, plan);
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas);
+        this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
                 || request.message().getSweep().getListFailedRows();
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
@@ -146,21 +123,16 @@ public final class RowPipeline implements AdmissionController.Candidate {
         int totalRowCount = ledger.getRows().size() + rowCount;
         return totalRowCount * rowNanos < config.exchangeCpuNanos
                 && totalRowCount <= config.maxBatchRowCount
-                && request.deadlineNanos() >= firstDeadlineNanos
-                && config.getStepNanos(request.getTimeoutNanos() - timeoutNanos) <= BatchTask.SAME_URGENCY_NANOS
+                && request.deadlineNanos() >= deadlines.getFirstNanos()
+                && config.getStepNanos(request.getTimeoutNanos() - getTimeoutNanos()) <= BatchTask.SAME_URGENCY_NANOS
                 && !closed
                 && !isFinished()
                 && !history.hasTasks();
     }
 
-    /** Notes that the rows belong to several screens, whose requests {@code newRowRequests} returns. */
-    public void share(Function<Row, ClientRequest> newRowRequests) {
-        rowRequests = newRowRequests;
-    }
-
     /** Throws {@link IllegalStateException} if a row is lost, or is twice in the tasks of one query. */
     public void checkEveryRow() {
-        Function<Row, ClientRequest> requests = rowRequests;
+        Function<Row, ClientRequest> requests = deadlines.findRowRequests();
         if (requests == null) {
             ledger.checkEveryRow();
         } else {
@@ -170,12 +142,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     }
 
     public boolean isShared() {
-        return rowRequests != null;
-    }
-
-    /** Lets the rows wait until {@code dueNanos} for those of later queries to fill their batch. */
-    public void setBatchDueNanos(long dueNanos) {
-        batchDueNanos = dueNanos;
+        return deadlines.findRowRequests() != null;
     }
 
     /** Adds a row that the caller holds until it {@linkplain RowLedger#queueRow queues} it. */
@@ -229,76 +196,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return new Attempt(this, task, stageIndex, replacedAttempt);
     }
 
-    /** Commits what no other attempt has. The attempt's rows start at {@code firstRowIndex} of its task. */
-    void commitResults(Attempt attempt, RowResults results, int firstRowIndex, long nowNanos) {
-        runStep(nowNanos, () -> {
-            results.checkVersion(attempt.snapshot);
-            for (int index = 0; index < attempt.rows.size(); index++) {
-                commitRow(attempt, attempt.rows.get(index), results, firstRowIndex + index, nowNanos);
-            }
-        });
-    }
-
-    public void commitRow(Attempt attempt, Row row, RowResults results, int rowIndex, long nowNanos) {
-        ScoreFailure failure = results.findFailure(rowIndex);
-        if (failure != null) {
-            scoreFailures.onFailure(row, attempt, failure, nowNanos);
-            return;
-        }
-        recordCosts(attempt, row, results, rowIndex);
-        if (row.isFinished()) {
-            return;
-        }
-        // An attempt that has kept its row through a rebase delivers a verdict of its own version.
-        boolean hasVerdict =
-                results.isJoined(rowIndex) && (row.isOwnedBy(attempt) || attempt.snapshot.equals(plan.getSnapshot()));
-        int scoredStageIndex = attempt.stageIndex + (results.isScored(rowIndex) ? results.getScorerCount() : 0);
-        // A result reports the scores from which its verdict was computed, even if a scorer is not deterministic.
-        for (int stageIndex = hasVerdict ? attempt.stageIndex : row.stageIndex;
-                stageIndex < scoredStageIndex;
-                stageIndex++) {
-            row.scores[stageIndex] = results.getScore(rowIndex, stageIndex - attempt.stageIndex);
-        }
-        if (hasVerdict) {
-            DeltaIndex.CountedMatch match = matches.decodeMatch(results.findMatch(rowIndex));
-            setMatch(row, match);
-            ledger.finishRow(row, requireNonNull(row.match));
-            rebaser.addRow(row, attempt.snapshot.ruleVersion());
-            scheduler.getAdmission().recordFinishedRow();
-            attempt.history.commitRow(row);
-        } else if (scoredStageIndex > row.stageIndex) {
-            ledger.advanceRow(row, scoredStageIndex, nowNanos);
-            lastScoredNanos = nowNanos;
-            if (!attempt.task.getFragment().hasJoin()) {
-                attempt.history.commitRow(row);
-            }
-        }
-    }
-
-    public void setMatch(Row row, DeltaIndex.CountedMatch match) {
-        row.match = matches.replaceMatch(row.match, match.match());
-        row.blockingRuleCount = match.blockingRuleCount();
-    }
-
     /** Counts {@code bytes} until the pipeline closes, or throws {@link ShuntException}. */
     public void reserveMemory(long bytes) {
         memory.reserve(bytes);
-    }
-
-    private void recordCosts(Attempt attempt, Row row, RowResults results, int rowIndex) {
-        CostModel model = scheduler.getCostModel();
-        if (results.isScored(rowIndex)) {
-            long scorerCpuNanos = results.getScoreCpuNanos(rowIndex) / results.getScorerCount();
-            // A row that is costly to score is probably as costly to join.
-            row.costRatio = (float) RowResults.computeCostRatio(
-                    (double) scorerCpuNanos, model.getScoreCosts().estimateCpuNanos(row.streamHash));
-            model.getScoreCosts().record(row.streamHash, scorerCpuNanos);
-            attempt.history.actualCpuNanos += results.getScoreCpuNanos(rowIndex);
-        }
-        if (results.isJoined(rowIndex)) {
-            model.getJoinCosts().record(row.streamHash, results.getJoinCpuNanos(rowIndex));
-            attempt.history.actualCpuNanos += results.getJoinCpuNanos(rowIndex);
-        }
     }
 
     /** Queues exactly the rows that {@code attempt} owns again. */
@@ -385,51 +285,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
         }
     }
 
-    /** Returns whether the rows of {@code stage} should wait for those of later queries, or for this query's earlier stages. */
-    boolean awaitsMoreRows(StageExecution stage, long nowNanos) {
-        boolean hasEarlierRows = !isInputKnown()
-                || (stage.stageIndex > 0
-                        && ledger.getCheckpointedCount() < ledger.getRows().size());
-        return stage.getRows().getFirst().attempt == null
-                && stage.getRows().size() < scheduler.getConfig().maxBatchRowCount
-                && (nowNanos < batchDueNanos
-                        || (hasEarlierRows && stage.getWaitNanos(nowNanos) < getMaxBatchNanos() / 4));
-    }
-
-    /** Names what the query is waiting for. */
-    public String describeDelay() {
-        return describeDelay(
-                ledger.getRows().size() - ledger.getUnfinishedCount(),
-                ledger.getRows().size());
-    }
-
-    /** Like {@link #describeDelay()}, but it counts only {@code queryRows}, which are all the rows of one screen. */
-    public String describeDelay(List<Row> queryRows) {
-        return describeDelay(queryRows.stream().filter(Row::isFinished).count(), queryRows.size());
-    }
-
-    private String describeDelay(long finishedRowCount, int rowCount) {
-        RemoteTask task = history.findAwaitedTask();
-        String cause = task == null && !rebaser.isCurrent()
-                ? "cause=version: the verdicts were being rebased to rule_version="
-                        + plan.getSnapshot().ruleVersion()
-                : task == null
-                        ? "cause=capacity: no suitable worker was free" + history.describeLastOutcome()
-                        : "cause=" + (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
-        return "%s; joined_rows=%d of %d, replan_count=%d"
-                .formatted(cause, finishedRowCount, rowCount, history.getReplanCount());
-    }
-
     public long getInputKnownNanos() {
         return inputKnownNanos;
-    }
-
-    /** Returns when the last row left separate scoring, or {@link RequestTimeline#NOT_REACHED} if the query waits for that. */
-    public long getScoredNanos() {
-        RemoteTask task = history.findAwaitedTask();
-        return !isFinished() && task != null && !task.getFragment().hasJoin()
-                ? RequestTimeline.NOT_REACHED
-                : Math.max(inputKnownNanos, lastScoredNanos);
     }
 
     public boolean isInputKnown() {
@@ -498,79 +355,30 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return scoreFailures;
     }
 
-    long getMaxBatchNanos() {
-        return scheduler.getConfig().getMaxBatchNanos(timeoutNanos);
+    public ResultCommitter getCommitter() {
+        return committer;
     }
 
-    /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
-    public long getDueNanos(long nowNanos) {
-        long boundedNanos = computeDueNanos(nowNanos, MAX_SCREEN_BATCH_DELAY_NANOS);
-        long unboundedNanos = getUnboundedDueNanos(nowNanos);
-        return unboundedNanos > boundedNanos && isAheadOfSchedule(nowNanos) ? unboundedNanos : boundedNanos;
+    public QueryDeadlines getDeadlines() {
+        return deadlines;
     }
 
-    /** Returns whether the rate so far finishes all rows, and those that wait behind them, within half of the timeout. */
-    private boolean isAheadOfSchedule(long nowNanos) {
-        int rowCount = ledger.getRows().size();
-        double elapsedShare = 1 - (double) (firstDeadlineNanos - nowNanos) / timeoutNanos;
-        int finishedCount = rowCount - ledger.getUnfinishedCount();
-        return finishedCount > 0 && finishedCount > 2 * elapsedShare * (rowCount + scheduler.countLaterRows(this));
+    public BatchTiming getTiming() {
+        return timing;
     }
 
-    /** Returns the due time without the bound for long screens. It decides which rows may share a task. */
-    long getUnboundedDueNanos(long nowNanos) {
-        return computeDueNanos(nowNanos, Long.MAX_VALUE);
-    }
-
-    private long computeDueNanos(long nowNanos, long maxDelayNanos) {
-        if (getLane() == Lane.SWEEP) {
-            return firstDeadlineNanos;
-        }
-        SchedulerConfig config = scheduler.getConfig();
-        long stepNanos = config.getStepNanos(timeoutNanos);
-        // Once a fixed due time had passed, all further batches of such a screen would overtake every newer screen.
-        boolean isLongRunning =
-                stepNanos > BatchTask.SAME_URGENCY_NANOS || ledger.getRows().size() > config.maxBatchRowCount;
-        return isLongRunning
-                ? nowNanos + Math.min(maxDelayNanos, config.getStepNanos(firstDeadlineNanos - nowNanos))
-                : firstDeadlineNanos - timeoutNanos + stepNanos;
+    boolean isRebasing() {
+        return !rebaser.isCurrent();
     }
 
     @Override
     public long getDeadlineNanos() {
-        return deadlineNanos;
-    }
-
-    public void setDeadlineNanos(long newDeadlineNanos) {
-        deadlineNanos = newDeadlineNanos;
-    }
-
-    /** Returns the deadline of the query that holds {@code row}. */
-    long getDeadlineNanos(Row row) {
-        return rowRequests == null ? deadlineNanos : rowRequests.apply(row).deadlineNanos();
-    }
-
-    /** Returns when no query can use a task's output any longer. */
-    long getTaskDeadlineNanos() {
-        return taskDeadlineNanos;
-    }
-
-    public void extendTaskDeadline(long queryDeadlineNanos) {
-        taskDeadlineNanos = Math.max(taskDeadlineNanos, queryDeadlineNanos);
+        return deadlines.getEarliestNanos();
     }
 
     @Override
     public long getTimeoutNanos() {
-        return timeoutNanos;
-    }
-
-    public boolean isMovedPart() {
-        return previousWaitNanos > 0;
-    }
-
-    /** Returns whether reads that began at {@code startNanos} must fail now if they lack a quorum. */
-    public boolean isFailureDue(long startNanos, long nowNanos) {
-        return scheduler.getConfig().isFailureDue(startNanos - previousWaitNanos, deadlineNanos, nowNanos);
+        return deadlines.getTimeoutNanos();
     }
 
     @Override

@@ -11,7 +11,9 @@ final class RowQueue {
     private double joinWorkNanos;
 
     private static int compareStages(StageExecution left, StageExecution right) {
-        int order = Long.compare(left.pipeline.firstDeadlineNanos, right.pipeline.firstDeadlineNanos);
+        int order = Long.compare(
+                left.pipeline.getDeadlines().getFirstNanos(),
+                right.pipeline.getDeadlines().getFirstNanos());
         order = order != 0 ? order : Long.compare(left.pipeline.sequence, right.pipeline.sequence);
         return order != 0 ? order : Integer.compare(right.stageIndex, left.stageIndex);
     }
@@ -29,7 +31,9 @@ final class RowQueue {
     int countLaterRows(RowPipeline pipeline) {
         int rowCount = 0;
         for (StageExecution stage : stages.reversed()) {
-            if (stage.pipeline.equals(pipeline) || stage.pipeline.firstDeadlineNanos < pipeline.firstDeadlineNanos) {
+            if (stage.pipeline.equals(pipeline)
+                    || stage.pipeline.getDeadlines().getFirstNanos()
+                            < pipeline.getDeadlines().getFirstNanos()) {
                 break;
             }
             rowCount += stage.getRows().size();
@@ -58,7 +62,7 @@ final class RowQueue {
     /** Returns whether every queued row may wait for others to fill its batch. */
     boolean awaitsMoreRows(long nowNanos) {
         for (StageExecution stage : stages) {
-            if (!stage.pipeline.awaitsMoreRows(stage, nowNanos)) {
+            if (!stage.pipeline.getTiming().awaitsMoreRows(stage, nowNanos)) {
                 return false;
             }
         }

@@ -126,7 +126,7 @@ public final class RowScheduler {
                 work.withoutJoin(),
                 head.getRows().getFirst().scoreWorkNanos,
                 pipeline.getDeadlineNanos() - nowNanos,
-                pipeline.getMaxBatchNanos());
+                pipeline.getDeadlines().getMaxBatchNanos());
         Outcome outcome = dispatchToPool(
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         if (outcome == Outcome.SENT
@@ -152,7 +152,8 @@ public final class RowScheduler {
             NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
-        double batchNanos = model.computeBatchNanos(pool, work, head.pipeline.getMaxBatchNanos());
+        double batchNanos =
+                model.computeBatchNanos(pool, work, head.pipeline.getDeadlines().getMaxBatchNanos());
         double queuedNanos = pool.predictRunNanos(
                 fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
@@ -181,8 +182,9 @@ public final class RowScheduler {
     /** Fuses all the stages that the pool can run, unless one row would then outlast a batch without a checkpoint. */
     private Fragment createFragment(NodePool pool, StageExecution head) {
         double scorerNanos = pool.predictRunNanos(new Work(head.getRows().getFirst().scoreWorkNanos, 0));
-        int scorerCount = (int)
-                Math.min(head.getRemainingScorerCount(), Math.max(1, head.pipeline.getMaxBatchNanos() / scorerNanos));
+        int scorerCount = (int) Math.min(
+                head.getRemainingScorerCount(),
+                Math.max(1, head.pipeline.getDeadlines().getMaxBatchNanos() / scorerNanos));
         boolean joins = scorerCount == head.getRemainingScorerCount() && pool.equals(model.getJoinPool());
         return head.pipeline.getPlan().createFragment(head.stageIndex, head.stageIndex + scorerCount + (joins ? 1 : 0));
     }

@@ -105,7 +105,10 @@ public final class ScoreFailures {
                 var listener = new RowRecovery(row, /* isNewSuspect= */ false);
                 listener.isCounted = true;
                 isolatedRequestCount++;
-                recoveryByRow.put(row, recovery.isolateRow(describeRow(row), pipeline.getDeadlineNanos(row), listener));
+                recoveryByRow.put(
+                        row,
+                        recovery.isolateRow(
+                                describeRow(row), pipeline.getDeadlines().getRowDeadlineNanos(row), listener));
             } else {
                 pipeline.getLedger().queueRow(row, null, nowNanos);
             }
@@ -115,7 +118,7 @@ public final class ScoreFailures {
     /** Fails a row if it is quarantined, and returns whether it is. */
     private boolean failIfQuarantined(Row row, long nowNanos) {
         ScoreFailure failure = recovery.findQuarantinedFailure(
-                getScorerDigest(), row.getKey(), pipeline.getDeadlineNanos(row) - nowNanos);
+                getScorerDigest(), row.getKey(), pipeline.getDeadlines().getRowDeadlineNanos(row) - nowNanos);
         if (failure != null) {
             failRow(row, failure);
         }
@@ -161,7 +164,7 @@ public final class ScoreFailures {
                         describeRow(row),
                         node.getId(),
                         failure,
-                        pipeline.getDeadlineNanos(row),
+                        pipeline.getDeadlines().getRowDeadlineNanos(row),
                         new RowRecovery(row, isNewSuspect)));
     }
 

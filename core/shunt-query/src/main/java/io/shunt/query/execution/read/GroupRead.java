@@ -91,8 +91,8 @@ final class GroupRead {
      * before the deadline, or the caller's own timer would hide the cause.
      */
     void continueReads(long nowNanos) {
-        if (pipeline.isFailureDue(startNanos, nowNanos)
-                && (hasTooManyFailures() || (pipeline.isMovedPart() && hasTooFewResponsiveReplicas()))) {
+        if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos)
+                && (hasTooManyFailures() || (pipeline.getDeadlines().isMovedPart() && hasTooFewResponsiveReplicas()))) {
             throw Failures.toException(describeFailure());
         }
         for (Replica replica : replicas) {
@@ -127,7 +127,7 @@ final class GroupRead {
                 rowIndex.addLastRow();
                 heldRows.add(row);
             }
-            pipeline.commitRow(attempt, row, results, index, nowNanos);
+            pipeline.getCommitter().commitRow(attempt, row, results, index, nowNanos);
         }
     }
 

@@ -50,7 +50,7 @@ public final class ReadTask extends WorkerTask {
         if (replica.whereId != 0 && !range.getCursor().isEmpty()) {
             task.clearWhere().setWhereId(replica.whereId);
         }
-        sendTask(task, attempt.pipeline.getDueNanos(sentNanos), attempt.pipeline.getDeadlineNanos(), 0);
+        sendTask(task, attempt.pipeline.getTiming().getDueNanos(sentNanos), attempt.pipeline.getDeadlineNanos(), 0);
     }
 
     @Override

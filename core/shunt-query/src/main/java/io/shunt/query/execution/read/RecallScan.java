@@ -26,6 +26,7 @@ import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.delta.SharedDeltas;
+import io.shunt.query.execution.pipeline.PipelineDiagnostics;
 import io.shunt.query.execution.pipeline.PipelineFactory;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowIndex;
@@ -227,7 +228,7 @@ public final class RecallScan implements PartInput {
     /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
     @Override
     public void continueReads(long nowNanos) {
-        if (pipeline.isFailureDue(startNanos, nowNanos)) {
+        if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos)) {
             Failure failure = findQuorumFailure();
             if (failure != null) {
                 throw Failures.toException(failure);
@@ -434,7 +435,7 @@ public final class RecallScan implements PartInput {
         }
         String cause;
         if (isRead() && !pass.isJoined) {
-            cause = pipeline.describeDelay();
+            cause = PipelineDiagnostics.describeDelay(pipeline);
         } else if (rebaseCount > 0) {
             cause = ("cause=version: the recall had to read its rows again for newer rule versions, rebase_count=%d;"
                             + " let it allow an older version")

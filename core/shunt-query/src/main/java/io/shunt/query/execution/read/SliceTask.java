@@ -41,7 +41,7 @@ public final class SliceTask extends WorkerTask {
     void send(SliceRequest.Builder request) {
         sendTask(
                 getFragment().createTask().setSlice(request),
-                pipeline.getDueNanos(sentNanos),
+                pipeline.getTiming().getDueNanos(sentNanos),
                 pipeline.getDeadlineNanos(),
                 0);
     }

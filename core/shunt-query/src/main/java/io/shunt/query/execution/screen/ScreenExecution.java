@@ -19,6 +19,7 @@ import io.shunt.query.admission.PinRounds;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.QueryExecution;
 import io.shunt.query.execution.QueryTracker;
+import io.shunt.query.execution.pipeline.PipelineDiagnostics;
 import io.shunt.query.execution.pipeline.PipelineFactory;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
@@ -200,7 +201,7 @@ public final class ScreenExecution extends QueryExecution {
         if (pipeline.isClosed()) {
             return;
         }
-        pipeline.setBatchDueNanos(flushNanos);
+        pipeline.getTiming().setBatchDueNanos(flushNanos);
         if (!writeStarted) {
             writeStarted = true;
             if (scans.size() > MAX_IMMEDIATE_WRITE_SCAN_COUNT) {
@@ -340,7 +341,7 @@ public final class ScreenExecution extends QueryExecution {
                 ErrorCode.DEADLINE_EXCEEDED,
                 pipeline == null
                         ? "cause=coordinator: the scans were still being validated"
-                        : pipeline.describeDelay(rows));
+                        : PipelineDiagnostics.describeDelay(pipeline, rows));
     }
 
     @Override

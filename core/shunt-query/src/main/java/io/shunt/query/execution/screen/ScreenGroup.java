@@ -47,9 +47,9 @@ public final class ScreenGroup implements RowPipeline.Listener {
         screens.add(screen);
         memberCount++;
         if (screens.size() == 2) {
-            pipeline.share(row -> requestByRowIndex.get(row.index));
+            pipeline.getDeadlines().share(row -> requestByRowIndex.get(row.index));
         }
-        pipeline.extendTaskDeadline(screen.request.deadlineNanos());
+        pipeline.getDeadlines().addDeadline(screen.request.deadlineNanos());
     }
 
     /** Queues a row for each of {@code scans}, and appends it to {@code rows}. */
@@ -81,7 +81,7 @@ public final class ScreenGroup implements RowPipeline.Listener {
                     earliestNanos = Math.min(earliestNanos, other.request.deadlineNanos());
                 }
             }
-            pipeline.setDeadlineNanos(earliestNanos);
+            pipeline.getDeadlines().setEarliestNanos(earliestNanos);
         }
     }
 

@@ -8,6 +8,7 @@ import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.delta.DeltaService;
+import io.shunt.query.execution.pipeline.PipelineDiagnostics;
 import io.shunt.query.execution.pipeline.PipelineFactory;
 import io.shunt.query.execution.pipeline.RowArchive;
 import io.shunt.query.execution.pipeline.RowPipeline;
@@ -196,7 +197,7 @@ final class PartExecution implements RowPipeline.Listener {
 
     Failure describeDelay() {
         return pipeline.isInputKnown()
-                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, pipeline.describeDelay())
+                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, PipelineDiagnostics.describeDelay(pipeline))
                 : scan.describeMissingInput();
     }
 

@@ -116,13 +116,13 @@ class RowLedgerTest {
         }
         assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
 
-        pipeline.share(_ -> createRequest(1, 0));
+        pipeline.getDeadlines().share(_ -> createRequest(1, 0));
         assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
 
-        pipeline.share(sharedRow -> createRequest(sharedRow.index, 0));
+        pipeline.getDeadlines().share(sharedRow -> createRequest(sharedRow.index, 0));
         pipeline.checkEveryRow();
 
-        pipeline.share(sharedRow -> createRequest(1, sharedRow.index));
+        pipeline.getDeadlines().share(sharedRow -> createRequest(1, sharedRow.index));
         pipeline.checkEveryRow();
     }
 
