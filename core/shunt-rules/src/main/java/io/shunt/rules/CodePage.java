@@ -3,6 +3,13 @@ package io.shunt.rules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A single-byte encoding in which another system may have decoded UTF-8, so that {@code ö} became {@code Ã¶}. */
 enum CodePage {
@@ -16,15 +23,30 @@ enum CodePage {
 
     private static final int ASCII_END = 0x80;
     private static final int MIN_LEAD_BYTE = 0xC2;
+    private static final int MAX_SEQUENCE_LENGTH = 4;
 
     /** The character of each byte from {@link #ASCII_END}. An undefined byte has the control character of its value. */
     private final String characters;
 
+    /** The byte of each character, as a string of ISO 8859-1. */
+    @SuppressWarnings("ImmutableEnumChecker") // Only the constructor writes it.
+    private final Map<Character, String> exactBytes = new HashMap<>();
+
+    /** The bytes, in ascending order, that each character may have been before a change of letter case. */
+    @SuppressWarnings("ImmutableEnumChecker") // Only the constructor writes it.
+    private final Map<Character, String> caselessBytes = new HashMap<>();
+
     CodePage(String charsetName) {
         var decoded = new StringBuilder();
-        for (int value = ASCII_END; value <= 0xFF; value++) {
-            char character = new String(new byte[] {(byte) value}, Charset.forName(charsetName)).charAt(0);
-            decoded.append(character == '\uFFFD' ? (char) value : character);
+        for (char value = ASCII_END; value <= 0xFF; value++) {
+            char mapped = new String(new byte[] {(byte) value}, Charset.forName(charsetName)).charAt(0);
+            char character = mapped == '\uFFFD' ? value : mapped;
+            decoded.append(character);
+            exactBytes.put(character, String.valueOf(value));
+            for (char variant : new HashSet<>(
+                    List.of(character, Character.toLowerCase(character), Character.toUpperCase(character)))) {
+                caselessBytes.merge(variant, String.valueOf(value), String::concat);
+            }
         }
         characters = decoded.toString();
     }
@@ -45,39 +67,81 @@ enum CodePage {
 
     /** Decodes each run of non-ASCII characters whose bytes in this code page are valid UTF-8. */
     String repairText(String text) {
-        StringBuilder repaired = null;
+        Alternatives repairs = repairRuns(text, exactBytes);
+        return repairs == null ? text : repairs.getFirst();
+    }
+
+    /** Like {@link #repairText} for a text whose letter case may have changed since. Returns null if it repairs nothing. */
+    @Nullable
+    Alternatives repairIgnoringCase(String text) {
+        return repairRuns(text, caselessBytes);
+    }
+
+    private static @Nullable Alternatives repairRuns(String text, Map<Character, String> bytesByCharacter) {
+        Alternatives repairs = null;
         int copiedEnd = 0;
         for (int start = 0, end; start < text.length(); start = end + 1) {
             end = start;
             while (end < text.length() && text.charAt(end) >= ASCII_END) {
                 end++;
             }
-            String run = end - start < 2 ? "" : decodeRun(text, start, end);
-            if (!run.isEmpty()) {
-                repaired = repaired == null ? new StringBuilder() : repaired;
-                repaired.append(text, copiedEnd, start).append(run);
+            List<List<String>> letters = end - start < 2 ? List.of() : decodeRun(text, start, end, bytesByCharacter);
+            if (!letters.isEmpty()) {
+                repairs = repairs == null ? new Alternatives() : repairs;
+                repairs.append(text.substring(copiedEnd, start));
+                letters.forEach(repairs::append);
                 copiedEnd = end;
             }
         }
-        return repaired == null
-                ? text
-                : repaired.append(text, copiedEnd, text.length()).toString();
+        if (repairs != null) {
+            repairs.append(text.substring(copiedEnd));
+        }
+        return repairs;
     }
 
-    /** Returns an empty string if the run is not misdecoded UTF-8. */
-    private String decodeRun(String text, int start, int end) {
-        if (ASCII_END + characters.indexOf(text.charAt(start)) < MIN_LEAD_BYTE) {
-            return "";
-        }
-        byte[] bytes = new byte[end - start];
-        for (int index = start; index < end; index++) {
-            int offset = characters.indexOf(text.charAt(index));
-            if (offset < 0) {
-                return "";
+    /** Returns the candidates of each code point, or an empty list if the run is not misdecoded UTF-8. */
+    private static List<List<String>> decodeRun(
+            String text, int start, int end, Map<Character, String> bytesByCharacter) {
+        List<List<String>> letters = new ArrayList<>();
+        for (int index = start; index < end; ) {
+            String leadBytes = bytesByCharacter.getOrDefault(text.charAt(index), "");
+            if (leadBytes.isEmpty() || leadBytes.charAt(leadBytes.length() - 1) < MIN_LEAD_BYTE) {
+                return List.of();
             }
-            bytes[index - start] = (byte) (ASCII_END + offset);
+            int length = 1;
+            while (length < Math.min(MAX_SEQUENCE_LENGTH, end - index)
+                    && isContinuation(bytesByCharacter.get(text.charAt(index + length)))) {
+                length++;
+            }
+            boolean mayBeCut = index + length == text.length();
+            List<String> candidates = length > 1 ? decodeSequence(text, index, length, bytesByCharacter) : List.of();
+            while (candidates.isEmpty() && length > 2) {
+                candidates = decodeSequence(text, index, --length, bytesByCharacter);
+            }
+            if (candidates.isEmpty()) {
+                return mayBeCut ? letters : List.of();
+            }
+            letters.add(candidates);
+            index += length;
         }
-        String decoded = new String(bytes, UTF_8);
-        return decoded.indexOf('\uFFFD') < 0 ? decoded : "";
+        return letters;
+    }
+
+    private static boolean isContinuation(@Nullable String bytes) {
+        return bytes != null && bytes.charAt(0) < 0xC0;
+    }
+
+    /** Returns each code point other than U+FFFD whose UTF-8 the {@code length} characters from {@code start} may be. */
+    private static List<String> decodeSequence(
+            String text, int start, int length, Map<Character, String> bytesByCharacter) {
+        var sequences = new Alternatives();
+        for (int index = start; index < start + length; index++) {
+            sequences.append(List.of(
+                    bytesByCharacter.getOrDefault(text.charAt(index), "").split("", 0)));
+        }
+        return sequences.listCombinations(length).stream()
+                .map(bytes -> new String(bytes.getBytes(StandardCharsets.ISO_8859_1), UTF_8))
+                .filter(decoded -> decoded.indexOf('\uFFFD') < 0 && decoded.codePointCount(0, decoded.length()) == 1)
+                .toList();
     }
 }

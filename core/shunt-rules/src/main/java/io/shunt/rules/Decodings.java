@@ -1,17 +1,24 @@
 package io.shunt.rules;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Lists what a text may have been before other systems escaped or misdecoded it, as "Decodings" in docs/matching-specification.md defines. */
 final class Decodings {
     /** An ASCII text without any of these has no other decoding. {@link PhraseSearch} tests for the same characters. */
-    static final String ASCII_MARKS = "&%<?\\";
+    static final String ASCII_MARKS = "&%<=?\\_";
 
-    private static final Pattern LOST_CHARACTER = Pattern.compile("\uFFFD|(?<=\\p{L})\\?|\\?(?=\\p{L})");
+    private static final Pattern LOST_RUN =
+            Pattern.compile("(?<=\\p{L})[?\uFFFD]++|(?<![?\uFFFD])(?:[?\uFFFD]++(?=\\p{L})|\\?*+\uFFFD[?\uFFFD]*+)");
+
+    /** An encoder replaces a letter, each byte of its UTF-8, or each byte of that after a misdecoding. */
+    private static final int MAX_MARKS_PER_LETTER = 4;
+
+    /** The first one or two bytes of a misdecoded letter. */
+    private static final Pattern CUT_LETTER = Pattern.compile("(?<!\\P{ASCII})\\P{ASCII}{1,2}\\z");
 
     /** The bytes that Windows-1252 does not define, which a decoder replaces. */
     private static final List<String> LOST_BYTES = List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D");
@@ -19,8 +26,8 @@ final class Decodings {
     /** The base letters of the usual European letters outside ASCII. */
     private static final List<String> LOST_LETTERS = List.of("a", "c", "e", "i", "l", "n", "o", "s", "u", "z", "ss");
 
-    /** Bounds the characters in all guesses of one kind, whose number is exponential in the lost characters. */
-    private static final int MAX_GUESSED_LENGTH = 8_192;
+    /** After a change of case, the first two bytes of a longer letter are repaired as another letter. */
+    private static final Pattern CUT_OR_LAST_LETTER = Pattern.compile(CUT_LETTER.pattern() + "|\\P{ASCII}\\z");
 
     private static final List<CodePage> CODE_PAGES = List.of(CodePage.values());
 
@@ -40,48 +47,73 @@ final class Decodings {
         return decodings;
     }
 
-    /** Like {@link #listDecodings}, and also guesses the characters that an encoder replaced with U+FFFD or {@code ?}. */
+    /** Like {@link #listDecodings}, and also guesses what a change of letter case or a replacement character has lost. */
     static Set<String> listDecodingsAndGuesses(String text, MatchingVersion version) {
-        if (!version.isAtLeast(MatchingVersion.V4) || (text.indexOf('?') < 0 && text.indexOf('\uFFFD') < 0)) {
-            return listDecodings(text, version);
+        Set<String> certainDecodings = listDecodings(text, version);
+        if (!version.isAtLeast(MatchingVersion.V4)
+                || (certainDecodings.size() == 1 && text.indexOf('?') < 0 && text.indexOf('\uFFFD') < 0)) {
+            return certainDecodings;
         }
-        Set<String> decodings = new LinkedHashSet<>(listDecodings(text, version));
-        String[] intactTexts = LOST_CHARACTER.split(Escapes.unescape(text), -1);
-        for (String guess : listGuesses(intactTexts, LOST_BYTES, text.length())) {
+        Set<String> decodings = new LinkedHashSet<>(certainDecodings);
+        String unescaped = Escapes.unescape(text);
+        for (CodePage codePage : CODE_PAGES) {
+            Alternatives repairs = codePage.repairIgnoringCase(unescaped);
+            if (repairs != null) {
+                repairs.listCombinations(text.length()).forEach(repair -> addRepair(codePage, repair, decodings));
+            }
+        }
+        for (String guess : listGuesses(unescaped, 1, LOST_BYTES, text.length())) {
             addRepairs(CodePage.WINDOWS_1252, guess, decodings);
         }
-        decodings.addAll(listGuesses(intactTexts, LOST_LETTERS, text.length()));
+        for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
+            decodings.addAll(listGuesses(unescaped, markCount, LOST_LETTERS, text.length()));
+        }
         return decodings;
     }
 
-    /** A text can be misdecoded twice. */
+    /** Returns what a name may have been before the letter or escape inside which a label cut it. */
+    static List<String> listCutDecodings(String text, Set<String> decodings, MatchingVersion version) {
+        String shortened = Escapes.removeCutEnd(text);
+        return (shortened.length() == text.length() ? decodings : listDecodingsAndGuesses(shortened, version))
+                .stream()
+                        .map(decoding -> (decoding.equals(shortened) ? CUT_LETTER : CUT_OR_LAST_LETTER)
+                                .matcher(decoding)
+                                .replaceFirst(""))
+                        .filter(decoding -> !decodings.contains(decoding))
+                        .distinct()
+                        .toList();
+    }
+
     private static void addRepairs(CodePage codePage, String text, Set<String> decodings) {
+        Alternatives repairs = codePage.repairIgnoringCase(text);
+        if (repairs != null) {
+            addRepair(codePage, repairs.getFirst(), decodings);
+        }
         String repaired = codePage.repairText(text);
         if (repaired.length() < text.length()) {
-            decodings.add(repaired);
-            decodings.add(codePage.repairText(repaired));
+            addRepair(codePage, repaired, decodings);
         }
     }
 
-    /** Joins {@code intactTexts} with each combination of {@code candidates}, and past the bound only with the first. */
-    private static List<String> listGuesses(String[] intactTexts, List<String> candidates, int textLength) {
-        List<String> prefixes = List.of(intactTexts[0]);
-        int index = 1;
-        for (;
-                index < intactTexts.length && prefixes.size() * candidates.size() * textLength <= MAX_GUESSED_LENGTH;
-                index++) {
-            List<String> extended = new ArrayList<>();
-            for (String prefix : prefixes) {
-                for (String candidate : candidates) {
-                    extended.add(prefix + candidate + intactTexts[index]);
+    /** A text can be misdecoded twice. */
+    private static void addRepair(CodePage codePage, String repaired, Set<String> decodings) {
+        decodings.add(repaired);
+        decodings.add(codePage.repairText(repaired));
+    }
+
+    /** Replaces each {@code markCount} lost characters with one of {@code candidates}, in each run that they divide. */
+    private static List<String> listGuesses(String text, int markCount, List<String> candidates, int textLength) {
+        var guesses = new Alternatives();
+        int copiedEnd = 0;
+        for (Matcher run = LOST_RUN.matcher(text); run.find(); ) {
+            if ((run.end() - run.start()) % markCount == 0) {
+                guesses.append(text.substring(copiedEnd, run.start()));
+                for (copiedEnd = run.start(); copiedEnd < run.end(); copiedEnd += markCount) {
+                    guesses.append(candidates);
                 }
             }
-            prefixes = extended;
         }
-        var suffix = new StringBuilder();
-        for (; index < intactTexts.length; index++) {
-            suffix.append(candidates.getFirst()).append(intactTexts[index]);
-        }
-        return prefixes.stream().map(prefix -> prefix + suffix).toList();
+        guesses.append(text.substring(copiedEnd));
+        return copiedEnd == 0 ? List.of() : guesses.listCombinations(textLength);
     }
 }

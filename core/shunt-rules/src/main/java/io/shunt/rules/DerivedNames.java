@@ -1,6 +1,8 @@
 package io.shunt.rules;
 
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,14 +13,19 @@ final class DerivedNames {
             + "(?:[afn][./]?k[./]?a|d[./]?b[./]?a|t/a|(?:also |formerly |now )?known as|formerly|(?:trading|doing business) as|alias)"
             + "[.:\\h]");
 
-    private static final String BRACKETED = "[(\\[（]([^()\\[\\]（）]*)[)\\]）]";
-    private static final Pattern BRACKETS = Pattern.compile(BRACKETED);
-    private static final Pattern TRAILING_BRACKETS = Pattern.compile(BRACKETED + "[\\h.]*\\z");
+    /** Group 1 is the text in brackets, which may hold further ones. Groups 2 and 3 are text in quotes. */
+    private static final Pattern ASIDE = Pattern.compile("""
+            (?x) [OPEN] ((?: [^OPENCLOSE]++ | [OPEN][^OPENCLOSE]*+[CLOSE]? )*+) (?:[CLOSE]|\\z)
+            | (?: (?<![\\p{L}\\p{N}]) | (?=[QUOTE]++[^QUOTE]++[QUOTE]) ) [QUOTE]++ ([^QUOTE]++) [QUOTE]*+
+            | (?<![\\p{L}\\p{N}]) [SINGLE]++ ([^SINGLE]++) [SINGLE]++ (?![\\p{L}\\p{N}])
+            """.replace("OPEN", "(\\[{<（［｛【〔〈《「『")
+            .replace("CLOSE", ")\\]}>）］｝】〕〉》」』")
+            .replace("QUOTE", "\"“”„«»＂")
+            .replace("SINGLE", "'‘’‚‹›"));
+
+    private static final Pattern FINAL_PERIODS = Pattern.compile("[\\h.]*");
     private static final Pattern ARTICLE = Pattern.compile("(?i)^\\h*the\\h|,\\h*the\\h*\\z");
     private static final Pattern COMMA = Pattern.compile("[,，]");
-
-    /** Most names have none of these, and need no pattern. */
-    private static final String PUNCTUATION = "([（,，/／";
 
     private DerivedNames() {}
 
@@ -26,12 +33,12 @@ final class DerivedNames {
     static void forEachName(String name, BiConsumer<String, NameScope> action) {
         String[] aliases = ALIAS_MARKER.split(name, -1);
         if (aliases.length == 1
-                && !ItemParts.containsAny(name, PUNCTUATION)
+                && name.chars().allMatch(DerivedNames::isOrdinary)
                 && !ARTICLE.matcher(name).lookingAt()) {
             return;
         }
         Stream.of(aliases)
-                .flatMap(alias -> Stream.of(alias, removeBrackets(alias)))
+                .flatMap(alias -> Stream.of(alias, removeAsides(alias)))
                 .flatMap(alias -> Stream.of(alias, ARTICLE.matcher(alias).replaceAll("")))
                 .distinct()
                 .filter(shortName -> !shortName.equals(name) && ItemParts.isName(shortName))
@@ -43,23 +50,31 @@ final class DerivedNames {
                 .forEach(fragment -> action.accept(fragment, NameScope.WHOLE_NAME));
     }
 
+    /** Most names have no other characters, and need no pattern. */
+    private static boolean isOrdinary(int character) {
+        return Character.isLetterOrDigit(character) || " .-&".indexOf(character) >= 0;
+    }
+
     /** "SC (Dalian) Industry and Trade" does not ban every "Industry and Trade". */
-    private static String removeBrackets(String name) {
-        Matcher brackets = BRACKETS.matcher(name);
-        return brackets.find() && ItemParts.isName(name.substring(0, brackets.start()))
-                ? brackets.replaceAll(".")
-                : name;
+    private static String removeAsides(String name) {
+        Matcher aside = ASIDE.matcher(name);
+        return aside.find() && ItemParts.isName(name.substring(0, aside.start())) ? aside.replaceAll(".") : name;
     }
 
     /** Each of these texts may be a further name, or only a qualifier such as a city. */
     private static Stream<String> listFragments(String name) {
-        Matcher brackets = TRAILING_BRACKETS.matcher(name);
         return Stream.of(
                         ItemParts.splitSides(name),
-                        Stream.of(BRACKETS.matcher(name).replaceAll(".")),
+                        Stream.of(ASIDE.matcher(name).replaceAll(".")),
                         COMMA.splitAsStream(name).filter(DerivedNames::hasLegalForm),
-                        Stream.ofNullable(brackets.find() ? brackets.group(1) : null))
+                        ASIDE.matcher(name).results().flatMap(aside -> listAsideNames(name, aside)))
                 .flatMap(fragments -> fragments);
+    }
+
+    private static Stream<String> listAsideNames(String name, MatchResult aside) {
+        boolean isTrailing = FINAL_PERIODS.matcher(name.substring(aside.end())).matches();
+        return Stream.of(isTrailing ? aside.group(1) : null, aside.group(2), aside.group(3))
+                .filter(Objects::nonNull);
     }
 
     private static boolean hasLegalForm(String text) {

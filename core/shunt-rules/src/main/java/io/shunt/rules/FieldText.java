@@ -1,7 +1,9 @@
 package io.shunt.rules;
 
 import io.shunt.protocol.codec.ScanFields;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,6 +15,8 @@ final class FieldText {
     private static final int MIN_MEMOIZED_BYTE_COUNT = 128;
 
     private static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
+
+    private static final NormalizedText[] NO_READINGS = {};
 
     final int fieldNumber;
 
@@ -29,15 +33,21 @@ final class FieldText {
         final NormalizedText[] readings;
         final int textLength;
 
+        /** The readings from this index are those of {@link Decodings#listCutDecodings}. */
+        final int cutReadingsStart;
+
         /** Many rules can share a phrase. */
         final Map<String, Boolean> resultByPhrase = new HashMap<>();
 
         @Nullable
         String exemptionName;
 
-        Cache(NormalizedText[] readings, int textLength) {
+        Cache(NormalizedText[] readings, NormalizedText[] cutReadings, int textLength) {
             this.textLength = textLength;
-            this.readings = readings;
+            this.readings = cutReadings.length == 0
+                    ? readings
+                    : Stream.of(readings, cutReadings).flatMap(Stream::of).toArray(NormalizedText[]::new);
+            cutReadingsStart = readings.length;
         }
     }
 
@@ -82,16 +92,26 @@ final class FieldText {
         if (cache == null) {
             String text = scan.getText(fieldNumber);
             Set<String> decodings = Decodings.listDecodingsAndGuesses(text, version);
-            NormalizedText[] readings = decodings.size() == 1
-                    ? createReadings(text)
-                    : decodings.stream()
-                            .map(FieldText::createReadings)
-                            .flatMap(Stream::of)
-                            .toArray(NormalizedText[]::new);
-            cache = new Cache(
-                    kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings, text.length());
+            boolean mayBeCut = kind == Terms.PARTY
+                    && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
+                    && version.isAtLeast(MatchingVersion.V4);
+            List<String> cutDecodings = mayBeCut ? Decodings.listCutDecodings(text, decodings, version) : List.of();
+            cache = new Cache(readDecodings(decodings), readDecodings(cutDecodings), text.length());
         }
         return cache;
+    }
+
+    private NormalizedText[] readDecodings(Collection<String> decodings) {
+        if (decodings.isEmpty()) {
+            return NO_READINGS;
+        }
+        NormalizedText[] readings = decodings.size() == 1
+                ? createReadings(decodings.iterator().next())
+                : decodings.stream()
+                        .map(FieldText::createReadings)
+                        .flatMap(Stream::of)
+                        .toArray(NormalizedText[]::new);
+        return kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings;
     }
 
     private static NormalizedText[] createReadings(String text) {
@@ -125,7 +145,10 @@ final class FieldText {
         if (scope == NameScope.TRUNCATED && getCache(scan).textLength < NameScope.MIN_TRUNCATED_FIELD_LENGTH) {
             return false;
         }
-        for (NormalizedText reading : getReadings(scan)) {
+        NormalizedText[] readings = getReadings(scan);
+        int readingCount = scope == NameScope.TRUNCATED ? readings.length : getCache(scan).cutReadingsStart;
+        for (int index = 0; index < readingCount; index++) {
+            NormalizedText reading = readings[index];
             if (kind == Terms.PARTY
                     ? scope.matches(reading, phrases, start, end)
                     : reading.contains(phrases, start, end)) {

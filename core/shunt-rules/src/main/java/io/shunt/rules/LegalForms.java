@@ -76,6 +76,18 @@ public final class LegalForms {
             Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, LEADING_FORMS).flatMap(Set::stream),
             Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, TRAILING_FORMS).flatMap(Set::stream));
 
+    /** Finds the starts of a label that may put an article or a title before a name. */
+    static final LegalForms WITH_SALUTATIONS = new LegalForms(
+            Stream.of(
+                            FORMS,
+                            FURTHER_FORMS,
+                            HangulForms.FORMS,
+                            LEADING_FORMS,
+                            NameAffixes.TITLES,
+                            NameAffixes.SALUTATIONS)
+                    .flatMap(Set::stream),
+            Stream.empty());
+
     private final AffixTrie forwardTrie;
     private final AffixTrie backwardTrie;
 

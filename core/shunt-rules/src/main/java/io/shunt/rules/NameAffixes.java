@@ -11,6 +11,7 @@ final class NameAffixes {
     // A test compares these lists with docs/matching-specification.md.
     static final Set<String> TITLES =
             Set.of("dr dra frau herr ing lic miss mlle mme mr mrs ms prof sir sr sra".split(" "));
+    static final Set<String> SALUTATIONS = Set.of("al attn das der die el il la le les messrs the to".split(" "));
     static final Set<String> SUFFIXES = Set.of("""
             2nd 3rd 4th esq filho fils hijo ii iii iv jnr jr jun junior md neto phd sen senior snr sobrinho sr v vi
             """.split("\\s"));

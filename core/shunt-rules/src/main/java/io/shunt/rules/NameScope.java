@@ -11,7 +11,7 @@ enum NameScope {
     TOKENS(""),
     /** The phrase is the field, apart from the field's legal forms. */
     WHOLE_NAME("!"),
-    /** The phrase starts with the field, apart from the field's leading legal forms. */
+    /** The phrase starts with the field, apart from the field's leading legal forms and salutations. */
     TRUNCATED("#");
 
     /** A label cuts a name to 30 or more characters, and may then lose a trailing space. */
@@ -46,7 +46,7 @@ enum NameScope {
             case WHOLE_NAME -> field.contains(phrases, start, end) && isWholeName(field, phrases, start, end);
             case TRUNCATED ->
                 field.length() > 0
-                        && LegalForms.ALL.findStarts(field, field.length()).stream()
+                        && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
                                         && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);
         };

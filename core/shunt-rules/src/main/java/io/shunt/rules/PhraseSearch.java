@@ -21,6 +21,9 @@ final class PhraseSearch {
     private static final long HIGH_BITS = EACH_BYTE << 7;
     private static final long AMPERSANDS = '&' * EACH_BYTE;
 
+    /** With these bits set, one comparison finds the four characters that end at {@code ?}, or at {@code _}. */
+    private static final long LOW_BITS = 3 * EACH_BYTE;
+
     /** Digits have this bit too. */
     private static final long LOWER_CASE_BITS = 0x20 * EACH_BYTE;
 
@@ -175,9 +178,8 @@ final class PhraseSearch {
                         | ((word ^ AMPERSANDS) - EACH_BYTE)
                         | ((word ^ commas) - EACH_BYTE)
                         | ((word ^ ('%' * EACH_BYTE)) - EACH_BYTE)
-                        | ((word ^ ('<' * EACH_BYTE)) - EACH_BYTE)
-                        | ((word ^ ('?' * EACH_BYTE)) - EACH_BYTE)
-                        | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE);
+                        | (((word | LOW_BITS) ^ ('?' * EACH_BYTE)) - EACH_BYTE)
+                        | (((word | LOW_BITS) ^ ('_' * EACH_BYTE)) - EACH_BYTE);
                 tokenMask |= findTokenBytes(word) << offset;
                 offset += Long.BYTES;
             } while ((1L << offset >>> length) == 0);

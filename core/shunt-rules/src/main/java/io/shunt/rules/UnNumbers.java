@@ -4,25 +4,32 @@ import static io.shunt.rules.WrittenCodes.splitText;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds the codes in a {@code un_number}, as "UN numbers" in docs/matching-specification.md defines. */
 final class UnNumbers {
     private static final Pattern SEPARATORS = Pattern.compile("\\D+");
-    private static final String LABEL = "(?<![a-z])UN[ .:#-]{0,3}(?:(?:no|nr|number)[ .:#-]{0,3})?\\d";
+    private static final String LABEL =
+            "(?<![a-z])UN[^\\p{L}\\p{Nd}]{0,3}(?:(?:no|nr|number)[^\\p{L}\\p{Nd}]{0,3})?\\d";
     private static final Pattern CERTAIN_CODE = Pattern.compile("(?i)\\d{4}|" + LABEL);
 
     private static final String QUANTITY =
             "\\d{1,3}(?:[.,]\\d{1,2})? ?(?:kgs?|g|ml|l|ltr|lbs?|oz|gal|wh|x|pcs|box(?:es)?|drums?|%|°)(?![a-z])";
     private static final String INSTRUCTION = "(?:PI|SP|ERG) ?\\d{3}(?!\\d)";
 
-    /** A digit before a separator and three digits is the start of a number such as {@code 1,203}. */
-    private static final String HAZARD_CLASS = "[1-9](?:\\.[1-6])?(?=[ ,;/()+a-z]|\\.?\\z)(?![ ,]\\d{3}(?!\\d))";
+    /** A mark between two digits may be inside a number such as {@code 120-3}, unless one side is a whole code. */
+    private static final String DETAIL_START = "(?<!\\p{Nd})(?:(?<!\\p{Nd}[^ ,;:/(+a-z])|(?<=\\d{4}.))";
 
-    private static final Pattern CODE_OR_DETAIL =
-            Pattern.compile("(?i)(?<code>%s(?:[ .-]?\\d){0,3})|(?<![^ ,;:/(+a-z])(?:%s|%s|%s)"
-                    .formatted(LABEL, QUANTITY, INSTRUCTION, HAZARD_CLASS));
+    /** A digit before a separator and three digits is the start of a number such as {@code 1,203}. */
+    private static final String HAZARD_CLASS = "[1-9](?:\\.[1-6])?(?:\\p{Pd}[1-9](?:\\.[1-6])?)?"
+            + "(?!\\p{Nd}|[^ ,;/()+a-z](?!\\d{4})\\p{Nd}|[ ,]\\d{3}(?!\\d))";
+
+    private static final Pattern CODE_OR_DETAIL = Pattern.compile("(?is)(?<code>%s(?:[ .-]?\\d){0,3})|%s(?:%s|%s|%s)"
+            .formatted(LABEL, DETAIL_START, QUANTITY, INSTRUCTION, HAZARD_CLASS));
+
+    private static final Pattern FULL_WIDTH_CHARACTER = Pattern.compile("[！-～]");
 
     private UnNumbers() {}
 
@@ -42,7 +49,11 @@ final class UnNumbers {
 
     /** Removes the hazard classes, quantities and packing instructions of a description that has a certain code. */
     private static String removeDetails(String field) {
-        String rest = CODE_OR_DETAIL.matcher(field).replaceAll(match -> match.group("code") == null ? " x " : "$0");
+        String narrowed = FULL_WIDTH_CHARACTER
+                .matcher(field)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        Character.toString(match.group().charAt(0) - '！' + '!')));
+        String rest = CODE_OR_DETAIL.matcher(narrowed).replaceAll(match -> match.group("code") == null ? " x " : "$0");
         return CERTAIN_CODE.matcher(rest).find() ? rest : field;
     }
 

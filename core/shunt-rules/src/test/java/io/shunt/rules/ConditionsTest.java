@@ -359,6 +359,8 @@ class ConditionsTest {
                         LegalForms.ABBREVIATIONS,
                         "Titles",
                         NameAffixes.TITLES,
+                        "Salutations",
+                        NameAffixes.SALUTATIONS,
                         "Suffixes",
                         NameAffixes.SUFFIXES)
                 .forEach((heading, entries) -> {

@@ -9,10 +9,10 @@ import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveMatcher;
-import io.shunt.testkit.KnownIssue;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -41,6 +41,52 @@ class DoubtfulScansTest {
             PARTY | MÃ¶rvik Export | Mörvik Export
             PARTY | Mörvik Export | M\uFFFDrvik Export
             PARTY | Łożtek Export | ?o?tek Export
+            PARTY | Mörvik | M??rvik
+            PARTY | Mörvik | M????rvik
+            PARTY | Mörvik | M\uFFFD\uFFFDrvik
+            PARTY | Nguyễn Tarvel | Nguy???n Tarvel
+            PARTY | Łótek | ????tek
+            PARTY | Mörvik | mã¶rvik
+            PARTY | Mörvik | mãƒâ¶rvik
+            PARTY | Mörvik | M&ATILDE;&PARA;RVIK
+            PARTY | Mörvik | M=C3=B6rvik
+            PARTY | Mörvik | M=F6rvik
+            PARTY | Mörvik Export | =?UTF-8?Q?M=C3=B6rvik_Export?=
+            PARTY | Mörvik | =?UTF-8?B?TcO2cnZpaw==?=
+            PARTY | Mörvik | M&oumlrvik
+            PARTY | Mörvik | M&OUMLRVIK
+            PARTY | Łożtek | &Lstroko&zdottek
+            PARTY | Mörvik | M\\xc3\\xb6rvik
+            PARTY | Mörvik | M\\303\\266rvik
+            PARTY | Mörvik | M\\x{f6}rvik
+            PARTY | Mörvik | M\\u{F6}rvik
+            PARTY | Mörvik | M\\U000000f6rvik
+            PARTY | Mörvik | M\\U00F6RVIK
+            PARTY | Mörvik | M\\'f6rvik
+            PARTY | Mörvik | M%u00F6rvik
+            PARTY | Mörvik | M_x00F6_rvik
+            PARTY | Mörvik | M<U+00F6>rvik
+            PARTY | Mörvik | M<c3><b6>rvik
+            PARTY | 𠮷田商事 | \\ud842\\udfb7田商事
+            KEYWORD | rhino horn | rhino_x000D_horn
+            KEYWORD | rhino horn | rhino=0D=0Ahorn
+            KEYWORD | rhino horn | RHINO\\NHORN
+            KEYWORD | rhino horn | rhino&nbsphorn
+            PARTY | Quorvane Metals (QMT | Quorvane Metals
+            PARTY | Quorvane Metals (QMT | QMT Ltd
+            PARTY | Quorvane Metals (QMT (UK)) | Quorvane Metals
+            PARTY | Quorvane Metals {QMT} | Quorvane Metals
+            PARTY | Quorvane Metals "QMT" | Quorvane Metals
+            PARTY | Quorvane Metals "QMT | Quorvane Metals Ltd
+            PARTY | Quorvane Metals 'QMT' | Quorvane Metals
+            PARTY | Quorvane Metals „QMT“ | QMT
+            PARTY | Завод «Велматек» ООО | ООО Велматек
+            PARTY | Osvin “Ozzy” Tarvelli | Mr Osvin Tarvelli
+            PARTY | Quorvane Precision Machinery Manufacturing Company | The Quorvane Precision Machinery Ma
+            PARTY | Quorvane Precision Machinery Manufacturing Company | M/s Quorvane Precision Machinery Ma
+            PARTY | TARVELLI MORENZA DE LA QUORVANA, Osvin Maximiliano | Dr. Osvin Maximiliano Tarvelli More
+            PARTY | Sondervik Industrieanlagen und Zubehör Handel | Sondervik Industrieanlagen und ZubehÃ
+            PARTY | Sondervik Industrieanlagen und Zubehör Handel | Sondervik Industrieanlagen und ZubehÃ...
             KEYWORD | rhino horn | rhino&nbsp;horn
             KEYWORD | rhino horn | rhino<br/>horn
             KEYWORD | rhino horn | rhino\\nhorn
@@ -92,6 +138,9 @@ class DoubtfulScansTest {
             PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery Rental
             PARTY | International Trading Company of Quorvane | Norte International Trading Company
             KEYWORD | precision machinery manufacturing tools | precision machinery manufacturing t
+            PARTY | Osvin Tarvel 'Ali Morenza | Osvin Tarvel
+            PARTY | CAF | Quorvane Precision Machinery Café
+            HS_PREFIX | 07 | HS=8507
             HS_PREFIX | 30 | 8471 3010
             HS_PREFIX | 9306 | 8708 9306
             HS_PREFIX | 9306 | 8507.60.9306
@@ -119,6 +168,17 @@ class DoubtfulScansTest {
             1017 Chlorine 2.3 (5.1, 8) | 1017
             UN3480 class 9, PI 965, 2 x 500 g | 3480
             UN3480, UN 4 | 4 3480
+            UN3480 Cl.9 | 3480
+            UN3480-9 | 3480
+            3480–9 | 3480
+            9-3480 | 3480
+            UN3480 [9] | 3480
+            UN3480_9 {5kg} | 3480
+            Class=9: UN=3480 | 3480
+            ＵＮ３４８０（９） | 3480
+            UN1230 3-6.1 | 1230
+            UN3480, UN[9] | 9 3480
+            UN3480, 120-3 | 3 120 1203 3480
             3480, 336 | 336 3480
             4, 9 | 4 9
             """)
@@ -164,8 +224,8 @@ class DoubtfulScansTest {
         assertAgreement(
                 RuleField.UN_NUMBER,
                 Stream.of("1 3 4 9 19 500 965 1500 3480".split(" ")),
-                Stream.generate(() ->
-                                drawText(random, "UN|un no.|3480|9|1.4|1|3|500|kg|L|PI|965| | |,|, |(|)|.|'|&#32;", 9))
+                Stream.generate(() -> drawText(
+                                random, "UN|un no.|3480|9|1.4|1|3|500|kg|L|PI|965| | |,|, |(|)|.|'|&#32;|-|[|–|=|９", 9))
                         .limit(10_000));
     }
 
@@ -189,31 +249,56 @@ class DoubtfulScansTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            PARTY | Mörvik | M??rvik
-            PARTY | Mörvik | mã¶rvik
-            PARTY | Mörvik | M=C3=B6rvik
-            PARTY | Mörvik | M&oumlrvik
-            KEYWORD | rhino horn | rhino_x000D_horn
-            PARTY | Quorvane Metals (QMT | Quorvane Metals
-            PARTY | Quorvane Metals "QMT" | Quorvane Metals
-            PARTY | Quorvane Precision Machinery Manufacturing Company | The Quorvane Precision Machinery Ma
-            PARTY | Sondervik Industrieanlagen und Zubehör Handel | Sondervik Industrieanlagen und ZubehÃ
-            """)
-    void matchesOtherDamagedAndShortenedText(RuleField field, String item, String text) {
-        boolean isMatch = matches(field, item, text);
-
-        KnownIssue.expectFailure(
-                "isMatch", () -> assertThat(isMatch).as("isMatch").isTrue());
+    @ValueSource(
+            strings = {"windows-1252", "windows-1250", "windows-1251", "ISO-8859-1", "IBM437", "IBM850", "x-MacRoman"})
+    void matchesMisdecodedUtf8AfterAChangeOfCase(String charsetName) {
+        for (String name : List.of("Mörvik Export", "MÜLLERTEK", "Großtek", "José Núñez", "Велма")) {
+            String misdecoded = new String(name.getBytes(UTF_8), Charset.forName(charsetName));
+            for (String text : List.of(misdecoded.toLowerCase(Locale.ROOT), misdecoded.toUpperCase(Locale.ROOT))) {
+                assertThat(matches(RuleField.PARTY, name, text)).as(text).isTrue();
+            }
+        }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"UN3480 Cl.9", "UN3480-9", "UN3480 [9]"})
-    void ignoresAHazardClassAfterOtherPunctuation(String text) {
-        boolean isMatch = matches(RuleField.UN_NUMBER, "UN0009", text);
+    @Test
+    void matchesAnEncodedNameThatIsCutAtAnyOffset() {
+        for (String name : List.of(
+                "Sondervik Industrieanlagen und Zubehör für Öfen", "Sondervik Industrieanlagen Велматек 华为技术")) {
+            String misdecoded = new String(name.getBytes(UTF_8), Charset.forName("ISO-8859-1"));
+            for (String encoded : List.of(
+                    misdecoded,
+                    misdecoded.toLowerCase(Locale.ROOT),
+                    escapeText(misdecoded, "%%%02X"),
+                    escapeText(misdecoded, "=%02X"),
+                    escapeText(misdecoded, "\\x%02x"),
+                    escapeText(name, "\\u%04x"),
+                    escapeText(name, "_x%04X_"),
+                    escapeText(name, "&#%d;"),
+                    name.replace("ö", "&ouml;"))) {
+                assertThat(IntStream.rangeClosed(30, encoded.length()).mapToObj(end -> encoded.substring(0, end)))
+                        .allMatch(text -> matches(RuleField.PARTY, name, text));
+            }
+        }
+    }
 
-        KnownIssue.expectFailure(
-                "isMatch", () -> assertThat(isMatch).as("isMatch").isFalse());
+    private static String escapeText(String text, String format) {
+        return text.chars()
+                .mapToObj(character -> character < 0x80
+                        ? Character.toString(character)
+                        : String.format(Locale.ROOT, format, character))
+                .collect(Collectors.joining());
+    }
+
+    @Test
+    void agreesWithTheCheckerOnDamagedText() {
+        var random = new Random(3);
+        String pieces =
+                "M|rvik|rvik|o|ö|?|??|\uFFFD|Ã|ã|¶|œ|Œ|â|€|Р|і|=C3|=B6|=20|=|5|_x00F6_|\\xc3|\\266|\\ud840|\\udc00"
+                        + "|&ouml|&amp|;|<c3>|<U+00F6>| | |Sondervik Industrieanlagen |The |\"|'|(|)|«|»|...";
+        List<String> texts =
+                Stream.generate(() -> drawText(random, pieces, 7)).limit(1_500).toList();
+        assertAgreement(
+                RuleField.PARTY, texts.stream().filter(Phrases::hasToken).limit(300), texts.stream());
     }
 
     private static boolean matches(RuleField field, String item, String text) {

@@ -22,7 +22,6 @@ final class ItemSpellings {
     private static final Pattern ALIAS_MARKER =
             Pattern.compile("(?i)[,(\\[ \\xA0](?:(?:[afn][./]?k|d[./]?b)[./]?a|t/a|alias"
                     + "|(?:(?:also|formerly|now) )?known as|formerly|trading as|doing business as)[:.\\h]");
-    private static final Pattern BRACKETS = Pattern.compile("[(（\\[][^()（）\\[\\]]*[)）\\]]");
     private static final Pattern ARTICLE = Pattern.compile("(?i)\\A\\h*THE\\h|,\\h*THE\\h*\\z");
     private static final UnicodeSet SLASHES = new UnicodeSet("[/／]").freeze();
     private static final UnicodeSet IDEOGRAPHS = new UnicodeSet("[:Ideographic:]").freeze();
@@ -86,9 +85,10 @@ final class ItemSpellings {
     private static List<String> listShortNames(String name) {
         List<String> shortNames = new ArrayList<>();
         for (String alias : ALIAS_MARKER.split(name, -1)) {
-            String[] pieces = BRACKETS.split(alias, -1);
-            for (String text :
-                    List.of(alias, pieces.length > 1 && isName(pieces[0]) ? String.join(".", pieces) : alias)) {
+            List<Aside> asides = Aside.findAll(alias);
+            boolean startsWithName = !asides.isEmpty()
+                    && isName(alias.substring(0, asides.getFirst().start()));
+            for (String text : List.of(alias, startsWithName ? Aside.removeAll(alias) : alias)) {
                 shortNames.add(text);
                 shortNames.add(ARTICLE.matcher(text).replaceAll(""));
             }
@@ -98,7 +98,7 @@ final class ItemSpellings {
 
     private static List<String> listFragments(String name) {
         List<String> fragments = new ArrayList<>(splitSides(name));
-        fragments.add(BRACKETS.matcher(name).replaceAll("."));
+        fragments.add(Aside.removeAll(name));
         for (String section : NaiveCodes.splitText(name, ",，")) {
             if (!section.equals(name)
                     && !PartyName.hasOnlyForms(Text.parsePlain(section))
@@ -107,10 +107,9 @@ final class ItemSpellings {
                 fragments.add(section);
             }
         }
-        BRACKETS.matcher(name)
-                .results()
-                .filter(brackets -> name.substring(brackets.end()).matches("[.\\h]*"))
-                .forEach(brackets -> fragments.add(name.substring(brackets.start() + 1, brackets.end() - 1)));
+        Aside.findAll(name).stream()
+                .filter(aside -> aside.isQuoted() || name.substring(aside.end()).matches("[.\\h]*"))
+                .forEach(aside -> fragments.add(aside.content()));
         return fragments;
     }
 

@@ -19,12 +19,14 @@ final class NaiveCodes {
     private static final UnicodeSet HYPHENS = new UnicodeSet("[[:Dash:][:Pc:][:Lm:][:M:]]").freeze();
     private static final Pattern NOT_APPLICABLE = Pattern.compile("N[^A-Z]*[/.][^A-Z]*A");
     private static final Pattern FOUR_DIGITS = Pattern.compile("[0-9]{4}");
-    private static final Pattern LABELLED_CODE =
-            Pattern.compile("(?i)(?<![A-Z])UN[-.:# ]{0,3}(?:N(?:O|R|UMBER)[-.:# ]{0,3})?[0-9](?:[-. ]?[0-9]){0,3}");
-    private static final Pattern DETAIL = Pattern.compile("(?i)(?<=\\A|[A-Z ,;:/(+])(?:"
-            + "[0-9]{1,3}(?:[.,][0-9][0-9]?)? ?(?:%|°|box|boxes|drum|drums|g|gal|kg|kgs|l|lb|lbs|ltr|ml|oz|pcs|wh|x)(?![A-Z])"
-            + "|(?:ERG|PI|SP) ?[0-9]{3}(?![0-9])"
-            + "|[1-9](?:\\.[1-6])?(?![ ,][0-9]{3}(?![0-9]))(?=[A-Z ,;/()+]|\\.?\\z))");
+    private static final Pattern LABELLED_CODE = Pattern.compile(
+            "(?i)(?<![A-Z])UN[\\P{L}&&\\P{Nd}]{0,3}(?:N(?:O|R|UMBER)[\\P{L}&&\\P{Nd}]{0,3})?[0-9](?:[-. ]?[0-9]){0,3}");
+    private static final Pattern DETAIL =
+            Pattern.compile("(?i)(?<=\\A|\\A\\P{Nd}|[A-Z ,;:/(+]|\\P{Nd}{2}|[0-9]{4}\\P{Nd})(?:"
+                    + "[0-9]{1,3}(?:[.,][0-9][0-9]?)? ?(?:%|°|box|boxes|drum|drums|g|gal|kg|kgs|l|lb|lbs|ltr|ml|oz|pcs|wh|x)(?![A-Z])"
+                    + "|(?:ERG|PI|SP) ?[0-9]{3}(?![0-9])"
+                    + "|[1-9](?:\\.[1-6])?(?:\\p{Pd}[1-9](?:\\.[1-6])?)?(?![ ,][0-9]{3}(?![0-9]))"
+                    + "(?=[A-Z ,;/()+]|\\P{Nd}?\\z|\\P{Nd}(?:\\P{Nd}|[0-9]{4})))");
     private static final Map<String, String> COUNTRY_BY_TERRITORY = Stream.of(
                     "XI:GB XU:GB EA:ES IC:ES XC:ES XL:ES AC:SH TA:SH CP:FR CQ:GG DG:IO XS:RS RS:XS".split(" "))
             .collect(Collectors.toMap(pair -> pair.substring(0, 2), pair -> pair.substring(3)));
@@ -52,7 +54,11 @@ final class NaiveCodes {
                 .toList();
     }
 
-    private static String removeDetails(String field) {
+    private static String removeDetails(String original) {
+        String field = original.chars()
+                .map(character -> character >= 0xFF01 && character <= 0xFF5E ? character - 0xFEE0 : character)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
         var rest = new StringBuilder();
         Matcher labelledCode = LABELLED_CODE.matcher(field).useTransparentBounds(true);
         Matcher detail = DETAIL.matcher(field).useTransparentBounds(true).useAnchoringBounds(false);
@@ -67,7 +73,7 @@ final class NaiveCodes {
                 rest.append(field.charAt(index++));
             }
         }
-        return LABELLED_CODE.matcher(rest).find() || FOUR_DIGITS.matcher(rest).find() ? rest.toString() : field;
+        return LABELLED_CODE.matcher(rest).find() || FOUR_DIGITS.matcher(rest).find() ? rest.toString() : original;
     }
 
     private static Stream<String> findUnNumbers(String text) {

@@ -51,17 +51,12 @@ record NaiveConditions(
                 && holds(source.parcel(), scan.parcel()::equals)
                 && holds(source.missing(), field -> isMissing(parsed, field))
                 && holds(keywords, keyword -> parsed.description().stream().anyMatch(text -> text.contains(keyword)))
-                && holds(
-                        parties,
-                        name -> hasParty(scan.shipper(), parsed.shipper(), name)
-                                || hasParty(scan.consignee(), parsed.consignee(), name))
+                && holds(parties, name -> hasParty(parsed.shipper(), name) || hasParty(parsed.consignee(), name))
                 && reachesMinScore(scores);
     }
 
-    private boolean hasParty(@Nullable String field, List<Text> readings, PartyPattern name) {
-        return field != null
-                && readings.stream().anyMatch(text -> name.matches(field, text))
-                && !exemptNames.contains(foldExemptName(field));
+    private boolean hasParty(ParsedParty field, PartyPattern name) {
+        return field.text() != null && name.matches(field) && !exemptNames.contains(foldExemptName(field.text()));
     }
 
     private static String foldExemptName(String name) {

@@ -2,26 +2,26 @@ package io.shunt.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jsoup.nodes.Entities;
 
 /** Lists the decodings and guesses of a text, as docs/matching-specification.md defines them. */
 final class NaiveDecodings {
-    private static final Pattern ENCODED = Pattern.compile("[&%<?\\\\\\P{ASCII}]");
-    private static final Pattern ESCAPE =
-            Pattern.compile("&(?:#[0-9]{1,7}|#[Xx][0-9A-Fa-f]{1,6}|[A-Za-z][A-Za-z0-9]{1,31});?"
-                    + "|%[0-9A-Fa-f]{2}|\\\\(?:u[0-9A-Fa-f]{4}|n|r|t)|</?[A-Za-z][^<>]*>");
+    private static final Pattern ENCODED = Pattern.compile("[&%<=?_\\\\\\P{ASCII}]");
     private static final Pattern RUN = Pattern.compile("\\P{ASCII}+");
-    private static final Pattern LOST = Pattern.compile("\\?(?=\\p{L})|(?<=\\p{L})\\?|\\x{FFFD}");
+    private static final Pattern MARKS = Pattern.compile("[?\\x{FFFD}]+");
+    private static final Pattern CUT_END =
+            Pattern.compile("(?i)(?:&#?[0-9A-Z]{0,8}|(?:[%=\\\\][UX]?|_X[0-9A-F]?)[0-9A-F]{0,3})?[ .…]*\\z");
 
     /** Windows-1252 is the first. */
     private static final List<Map<Character, Byte>> CODE_PAGES = Stream.of(
@@ -35,7 +35,7 @@ final class NaiveDecodings {
         if (!ENCODED.matcher(text).find()) {
             return Stream.of(text);
         }
-        String unescaped = unescapeText(text);
+        String unescaped = NaiveEscapes.unescapeText(text);
         return Stream.concat(
                         Stream.of(text, unescaped), CODE_PAGES.stream().flatMap(page -> listRepairs(page, unescaped)))
                 .distinct();
@@ -45,88 +45,158 @@ final class NaiveDecodings {
         if (!ENCODED.matcher(text).find()) {
             return Stream.of(text);
         }
+        String unescaped = NaiveEscapes.unescapeText(text);
+        List<String> lostBytes = List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D");
+        List<String> lostLetters = List.of("a c e i l n o s u z ss".split(" "));
         return Stream.of(
                         listDecodings(text),
-                        listGuesses(text, List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D"))
+                        CODE_PAGES.stream()
+                                .flatMap(page -> combine(repairText(page, unescaped, true), text.length())
+                                        .filter(repair -> !repair.equals(unescaped))
+                                        .flatMap(repair -> Stream.of(repair, repairFirst(page, repair, false)))),
+                        combine(replaceLost(unescaped, 1, lostBytes), text.length())
                                 .flatMap(guess -> listRepairs(CODE_PAGES.getFirst(), guess)),
-                        listGuesses(text, List.of("a c e i l n o s u z ss".split(" "))))
+                        Stream.of(1, 2, 3, 4)
+                                .flatMap(width -> combine(replaceLost(unescaped, width, lostLetters), text.length())))
                 .flatMap(texts -> texts)
                 .distinct();
     }
 
-    /** The digits of a guess's number select the replacements. */
-    private static Stream<String> listGuesses(String text, List<String> replacements) {
-        String[] pieces = LOST.split(unescapeText(text), -1);
-        int guessCount = 1;
-        for (int index = 1;
-                index < pieces.length && guessCount * replacements.size() * text.length() <= 8_192;
-                index++) {
-            guessCount *= replacements.size();
-        }
-        List<String> guesses = new ArrayList<>();
-        for (int number = 0; number < guessCount; number++) {
-            var guess = new StringBuilder(pieces[0]);
-            for (int index = 1, rest = number; index < pieces.length; index++, rest /= replacements.size()) {
-                guess.append(replacements.get(rest % replacements.size())).append(pieces[index]);
+    /** Returns the texts that only a truncated name is compared with. */
+    static Stream<String> listCutTexts(String field) {
+        String rest = CUT_END.matcher(field).replaceFirst("");
+        return listDecodingsAndGuesses(rest).map(text -> {
+            int[] codePoints = text.codePoints().toArray();
+            int runStart = codePoints.length;
+            while (runStart > 0 && codePoints[runStart - 1] >= 0x80) {
+                runStart--;
             }
-            guesses.add(guess.toString());
-        }
-        return guesses.stream();
+            int longRunEnd = text.equals(rest) ? codePoints.length : codePoints.length - 1;
+            return new String(codePoints, 0, codePoints.length - runStart <= 2 ? runStart : longRunEnd);
+        });
     }
 
-    private static String unescapeText(String text) {
-        String result = text;
-        for (int round = 0; round < 3; round++) {
-            result = ESCAPE.matcher(result).replaceAll(escape -> Matcher.quoteReplacement(readEscape(escape.group())));
-        }
-        return result;
-    }
-
-    private static String readEscape(String escape) {
-        String body = escape.substring(1).replace(";", "");
-        return switch (escape.charAt(0)) {
-            case '%' -> readNumber(body, 16);
-            case '\\' -> body.startsWith("u") ? readNumber(body.substring(1), 16) : ".";
-            case '<' -> ".";
-            default -> {
-                if (body.matches("#[Xx].*")) {
-                    yield readNumber(body.substring(2), 16);
-                }
-                yield body.startsWith("#")
-                        ? readNumber(body.substring(1), 10)
-                        : Stream.of(body, body.toLowerCase(Locale.ROOT))
-                                .filter(Entities::isNamedEntity)
-                                .map(Entities::getByName)
-                                .findFirst()
-                                .orElse(escape);
-            }
-        };
-    }
-
-    private static String readNumber(String digits, int radix) {
-        int value = Integer.parseInt(digits, radix);
-        if (value > Character.MAX_CODE_POINT || (value >= 0xD800 && value <= 0xDFFF)) {
-            return ".";
-        }
+    /** Returns the character of a byte from 0x80 in Windows-1252. */
+    static char decodeByte(int value) {
         return CODE_PAGES.getFirst().entrySet().stream()
                 .filter(entry -> Byte.toUnsignedInt(entry.getValue()) == value)
-                .map(entry -> entry.getKey().toString())
                 .findFirst()
-                .orElse(Character.toString(value));
+                .orElseThrow()
+                .getKey();
+    }
+
+    /** Returns the choices for each piece of the text. */
+    private static List<List<String>> replaceLost(String text, int width, List<String> replacements) {
+        List<List<String>> pieces = new ArrayList<>();
+        int offset = 0;
+        for (String piece : MARKS.splitWithDelimiters(text, -1)) {
+            int end = offset + piece.length();
+            boolean isLost = MARKS.matcher(piece).matches()
+                    && (piece.contains("\uFFFD")
+                            || (offset > 0 && Character.isLetter(text.codePointBefore(offset)))
+                            || (end < text.length() && Character.isLetter(text.codePointAt(end))));
+            pieces.addAll(
+                    isLost && piece.length() % width == 0
+                            ? Collections.nCopies(piece.length() / width, replacements)
+                            : List.of(List.of(piece)));
+            offset = end;
+        }
+        return pieces;
+    }
+
+    /** The digits of a combination's number select the choices. */
+    private static Stream<String> combine(List<List<String>> pieces, int fieldLength) {
+        int count = 1;
+        for (List<String> choices : pieces) {
+            if (choices.size() > 1 && count * choices.size() * fieldLength > 8_192) {
+                break;
+            }
+            count *= choices.size();
+        }
+        return IntStream.range(0, count).mapToObj(number -> {
+            var text = new StringBuilder();
+            int rest = number;
+            for (List<String> choices : pieces) {
+                text.append(choices.get(rest % choices.size()));
+                rest /= choices.size();
+            }
+            return text.toString();
+        });
     }
 
     private static Stream<String> listRepairs(Map<Character, Byte> page, String text) {
-        return Stream.iterate(text, previous -> RUN.matcher(previous).replaceAll(run -> repairRun(page, run.group())))
-                .limit(3)
-                .filter(repaired -> !repaired.equals(text));
+        return Stream.of(repairFirst(page, text, false), repairFirst(page, text, true))
+                .filter(repair -> !repair.equals(text))
+                .flatMap(repair -> Stream.of(repair, repairFirst(page, repair, false)));
     }
 
-    private static String repairRun(Map<Character, Byte> page, String run) {
-        ByteBuffer bytes = ByteBuffer.allocate(run.length());
-        // No UTF-8 has the byte 0xFF.
-        run.chars().forEach(character -> bytes.put(page.getOrDefault((char) character, (byte) 0xFF)));
-        String decoded = UTF_8.decode(bytes.flip()).toString();
-        return decoded.contains("\uFFFD") ? run : decoded;
+    private static String repairFirst(Map<Character, Byte> page, String text, boolean ignoresCase) {
+        return repairText(page, text, ignoresCase).stream().map(List::getFirst).collect(Collectors.joining());
+    }
+
+    /** Returns the choices for each piece of the text. */
+    private static List<List<String>> repairText(Map<Character, Byte> page, String text, boolean ignoresCase) {
+        List<List<String>> pieces = new ArrayList<>();
+        int end = 0;
+        for (String piece : RUN.splitWithDelimiters(text, -1)) {
+            end += piece.length();
+            List<List<String>> letters = piece.length() > 1 && piece.charAt(0) >= 0x80
+                    ? repairRun(
+                            piece.chars()
+                                    .mapToObj(character -> listBytes(page, character, ignoresCase))
+                                    .toList(),
+                            end == text.length())
+                    : List.of();
+            pieces.addAll(letters.isEmpty() ? List.of(List.of(piece)) : letters);
+        }
+        return pieces;
+    }
+
+    private static List<Integer> listBytes(Map<Character, Byte> page, int character, boolean ignoresCase) {
+        List<Integer> bytes = new ArrayList<>();
+        page.forEach((original, value) -> {
+            if (original == character
+                    || (ignoresCase
+                            && (Character.toLowerCase(original) == character
+                                    || Character.toUpperCase(original) == character))) {
+                bytes.add(Byte.toUnsignedInt(value));
+            }
+        });
+        return bytes.stream().sorted().toList();
+    }
+
+    private static List<List<String>> repairRun(List<List<Integer>> run, boolean endsText) {
+        List<List<String>> letters = new ArrayList<>();
+        for (List<List<Integer>> rest = run; !rest.isEmpty(); ) {
+            int length = Math.min(4, rest.size());
+            while (length > 1 && decodeLetter(rest.subList(0, length)).isEmpty()) {
+                length--;
+            }
+            if (length == 1) {
+                boolean isCutLetter = endsText
+                        && rest.size() <= 4
+                        && rest.getFirst().stream().anyMatch(value -> value >= 0xC2)
+                        && rest.stream()
+                                .skip(1)
+                                .allMatch(bytes -> bytes.stream().anyMatch(value -> value < 0xC0));
+                return isCutLetter ? letters : List.of();
+            }
+            letters.add(decodeLetter(rest.subList(0, length)));
+            rest = rest.subList(length, rest.size());
+        }
+        return letters;
+    }
+
+    private static List<String> decodeLetter(List<List<Integer>> choices) {
+        Stream<BigInteger> sequences = Stream.of(BigInteger.ONE);
+        for (List<Integer> bytes : choices) {
+            sequences = sequences.flatMap(
+                    start -> bytes.stream().map(value -> start.shiftLeft(8).add(BigInteger.valueOf(value))));
+        }
+        return sequences
+                .map(sequence -> new String(sequence.toByteArray(), 1, choices.size(), UTF_8))
+                .filter(letter -> letter.codePoints().count() == 1 && !letter.equals("\uFFFD"))
+                .toList();
     }
 
     private static Map<Character, Byte> mapBytesByCharacter(String charsetName) {

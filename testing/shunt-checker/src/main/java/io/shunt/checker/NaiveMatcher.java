@@ -4,12 +4,15 @@ import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -85,10 +88,10 @@ public final class NaiveMatcher {
         if (scan.valueCents() != null) {
             candidates.addAll(byMinValueCents.headMap(scan.valueCents(), true).values());
         }
-        addTextCandidates(byParty, parsed.shipper(), candidates);
-        addTextCandidates(byParty, parsed.consignee(), candidates);
-        addLongNameCandidates(scan.shipper(), parsed.shipper(), candidates);
-        addLongNameCandidates(scan.consignee(), parsed.consignee(), candidates);
+        addTextCandidates(byParty, parsed.shipper().readings(), candidates);
+        addTextCandidates(byParty, parsed.consignee().readings(), candidates);
+        addLongNameCandidates(parsed.shipper().truncatedReadings(), candidates);
+        addLongNameCandidates(parsed.consignee().truncatedReadings(), candidates);
         addTextCandidates(byKeyword, parsed.description(), candidates);
         parsed.unNumbers().forEach(number -> addCandidates(byUnNumber, number, candidates));
         for (String code : parsed.hsCodes()) {
@@ -99,10 +102,13 @@ public final class NaiveMatcher {
         parsed.origins().forEach(code -> addCandidates(byOrigin, code, candidates));
         parsed.destinations().forEach(code -> addCandidates(byDestination, code, candidates));
 
+        Set<Entry> testedEntries = Collections.newSetFromMap(new IdentityHashMap<>());
         List<Rule> matches = new ArrayList<>();
         for (List<Entry> entries : candidates) {
             for (Entry entry : entries) {
-                if (entry.conditions().matches(parsed, scores) && !matches.contains(entry.rule())) {
+                if (testedEntries.add(entry)
+                        && entry.conditions().matches(parsed, scores)
+                        && !matches.contains(entry.rule())) {
                     matches.add(entry.rule());
                 }
             }
@@ -117,10 +123,7 @@ public final class NaiveMatcher {
                 text -> text.forEachTokenRun(maxKeyLength, run -> addCandidates(entriesByKey, run, candidates)));
     }
 
-    private void addLongNameCandidates(@Nullable String field, List<Text> readings, List<List<Entry>> candidates) {
-        if (field == null || field.length() < PartyPattern.MIN_TRUNCATED_FIELD_LENGTH) {
-            return;
-        }
+    private void addLongNameCandidates(List<Text> readings, List<List<Entry>> candidates) {
         for (Text text : readings) {
             text.boundaries().stream()
                     .filter(start -> start + PartyName.MIN_TRUNCATED_LENGTH <= text.getLength())

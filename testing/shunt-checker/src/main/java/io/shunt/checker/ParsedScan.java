@@ -6,14 +6,13 @@ import java.util.List;
 /** A scan with its fields in the form that conditions compare: the readings of a text, and the codes of a code field. */
 record ParsedScan(
         Scan scan,
-        List<Text> shipper,
-        List<Text> consignee,
+        ParsedParty shipper,
+        ParsedParty consignee,
         List<Text> description,
         List<String> hsCodes,
         List<String> unNumbers,
         List<String> origins,
         List<String> destinations) {
-    private static final CachingParser<Text> PARTIES = new CachingParser<>(PartyName::parseField);
     private static final CachingParser<Text> DESCRIPTIONS = new CachingParser<>(Text::parseField);
     private static final CachingParser<String> HS_CODES = new CachingParser<>(NaiveCodes::parseHsCodes);
     private static final CachingParser<String> UN_NUMBERS = new CachingParser<>(NaiveCodes::parseUnNumbers);
@@ -22,8 +21,8 @@ record ParsedScan(
     static ParsedScan parse(Scan scan) {
         return new ParsedScan(
                 scan,
-                PARTIES.parseField(scan.shipper()),
-                PARTIES.parseField(scan.consignee()),
+                ParsedParty.parse(scan.shipper()),
+                ParsedParty.parse(scan.consignee()),
                 DESCRIPTIONS.parseField(scan.description()),
                 HS_CODES.parseField(scan.hsCode()),
                 UN_NUMBERS.parseField(scan.unNumber()),

@@ -29,12 +29,23 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
             foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS));
     private static final Set<String> ALL_TRAILING =
             foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, TRAILING_FORMS));
+    private static final Set<String> LABEL_LEADING = foldWords(
+            List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS, WordLists.TITLES, WordLists.SALUTATIONS));
     private static final Set<String> TITLES = foldWords(List.of(WordLists.TITLES));
     private static final Set<String> SUFFIXES = foldWords(List.of(WordLists.SUFFIXES));
 
     /** Returns the readings of a shipper or consignee, and those with a comma also stripped. */
     static List<Text> parseField(String source) {
-        List<Text> readings = Text.parseField(source);
+        return addStrippedReadings(Text.parseField(source));
+    }
+
+    /** Returns the readings that a truncated name is compared with. */
+    static List<Text> parseTruncatedField(String source) {
+        return addStrippedReadings(Text.parseTexts(
+                Stream.concat(NaiveDecodings.listDecodingsAndGuesses(source), NaiveDecodings.listCutTexts(source))));
+    }
+
+    private static List<Text> addStrippedReadings(List<Text> readings) {
         return Stream.concat(
                         readings.stream(),
                         readings.stream().filter(Text::hasComma).flatMap(text -> stripAffixes(text).stream()))
@@ -81,9 +92,10 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     static boolean isTruncation(Text field, Text longName) {
-        return findStarts(field, ALL_LEADING, field.getLength()).stream()
-                .anyMatch(
-                        start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
+        return field.characters().contains(longName.characters().substring(0, MIN_TRUNCATED_LENGTH))
+                && findStarts(field, LABEL_LEADING, field.getLength()).stream()
+                        .anyMatch(start ->
+                                field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
     }
 
     static boolean hasTrailingForm(Text reading) {

@@ -10,12 +10,12 @@ record PartyPattern(Text name, Scope scope) {
         TRUNCATED
     }
 
-    /** {@code reading} is one of those of {@code field}. */
-    boolean matches(String field, Text reading) {
+    boolean matches(ParsedParty field) {
         return switch (scope) {
-            case TOKENS -> reading.contains(name) || reading.containsInverted(name);
-            case WHOLE_NAME -> PartyName.isWholeName(reading, name);
-            case TRUNCATED -> field.length() >= MIN_TRUNCATED_FIELD_LENGTH && PartyName.isTruncation(reading, name);
+            case TOKENS ->
+                field.readings().stream().anyMatch(text -> text.contains(name) || text.containsInverted(name));
+            case WHOLE_NAME -> field.readings().stream().anyMatch(text -> PartyName.isWholeName(text, name));
+            case TRUNCATED -> field.truncatedReadings().stream().anyMatch(text -> PartyName.isTruncation(text, name));
         };
     }
 

@@ -24,7 +24,11 @@ record Text(
 
     /** Returns the readings of each decoding and guess of a scan's field, also with a period instead of each superscript digit. */
     static List<Text> parseField(String source) {
-        return NaiveDecodings.listDecodingsAndGuesses(source)
+        return parseTexts(NaiveDecodings.listDecodingsAndGuesses(source));
+    }
+
+    static List<Text> parseTexts(Stream<String> decodings) {
+        return decodings
                 .flatMap(Text::expandKanaDashes)
                 .flatMap(text -> Stream.of(text, SUPERSCRIPT_DIGIT.matcher(text).replaceAll(".")))
                 .distinct()
@@ -95,14 +99,18 @@ record Text(
 
     /** Returns whether {@code item} occurs in this text as consecutive whole tokens. */
     boolean contains(Text item) {
-        return item.getLength() > 0 && boundaries.stream().anyMatch(start -> hasAt(item, start));
+        return item.getLength() > 0
+                && characters.contains(item.characters)
+                && boundaries.stream().anyMatch(start -> hasAt(item, start));
     }
 
     /** Returns whether the two halves of {@code name} occur in reverse order around a comma. */
     boolean containsInverted(Text name) {
         return commas.stream()
                 .anyMatch(comma -> name.boundaries.stream()
-                        .filter(cut -> cut > 0 && cut < name.getLength())
+                        .filter(cut -> cut > 0
+                                && cut < name.getLength()
+                                && characters.regionMatches(comma, name.characters, 0, cut))
                         .anyMatch(cut -> hasHalfAt(name.slice(0, cut), comma)
                                 && hasHalfAt(name.slice(cut, name.getLength()), comma - (name.getLength() - cut))));
     }

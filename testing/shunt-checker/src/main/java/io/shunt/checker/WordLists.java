@@ -57,6 +57,7 @@ final class WordLists {
     static final List<String> TITLES = splitWords("""
             dr dra frau herr ing lic miss mlle mme mr mrs ms prof sir sr sra
             """);
+    static final List<String> SALUTATIONS = splitWords("al attn das der die el il la le les messrs the to");
     static final List<String> SUFFIXES = splitWords("""
             2nd 3rd 4th esq filho fils hijo ii iii iv jnr jr jun junior md neto phd sen senior snr sobrinho sr v vi
             """);
