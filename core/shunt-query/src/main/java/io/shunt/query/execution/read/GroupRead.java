@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
-import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
-import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.Estimates;
@@ -22,7 +20,6 @@ import io.shunt.query.execution.pipeline.RowIndex;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.task.RowResults;
 import io.shunt.query.replan.TaskStatus;
-import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,9 +27,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a sweep's rows from one replica group. They are known only when R distinct replicas have each sent a list with
- * its end mark, because only then must one of them belong to every write quorum. Rows from unfinished lists are kept:
- * they are stored scans, and the row key makes each count once.
+ * Reads a sweep's rows from one replica group, as the union of a {@link ReadQuorum}'s paged lists. Rows from unfinished
+ * lists are kept: they are stored scans, and the row key makes each count once.
  *
  * <p>A list can be too slow although none of its pages is late, so the lists are also compared with each other.
  */
@@ -40,7 +36,7 @@ final class GroupRead {
 
     private final ScanExecution scan;
     private final RowPipeline pipeline;
-    private final ReplicaGroup group;
+    private final ReplicaSet group;
     private final ScanRange range;
     private final List<Replica> replicas = new ArrayList<>();
     private final RowIndex rowIndex;
@@ -49,7 +45,7 @@ final class GroupRead {
 
     private @Nullable Replica scoringReplica;
     private @Nullable Attempt replacedAttempt;
-    private boolean complete;
+    private ReadQuorum quorum;
     private boolean hasStartedTrial;
     private long startNanos;
 
@@ -62,13 +58,14 @@ final class GroupRead {
         EXPIRED
     }
 
-    GroupRead(ScanExecution scan, RowPipeline pipeline, ReplicaGroup group, ScanRange range, List<NodeModel> nodes) {
+    GroupRead(ScanExecution scan, RowPipeline pipeline, ReplicaSet group) {
         this.scan = scan;
         this.pipeline = pipeline;
         this.group = group;
-        this.range = range;
+        this.range = group.range();
+        this.quorum = new ReadQuorum(group, group.getReadQuorum());
         this.rowIndex = new RowIndex(pipeline.getLedger().getArchive());
-        nodes.forEach(node -> replicas.add(new Replica(node)));
+        group.nodes().forEach(node -> replicas.add(new Replica(node)));
     }
 
     /** Reads from the leading replicas, the first of which scores its rows if {@code scoresAtReplica}. */
@@ -81,7 +78,7 @@ final class GroupRead {
     /** Abandons the replicas' lists, and starts new ones. The rows that were read stay. */
     void restart(long nowNanos) {
         startHeldRows(nowNanos);
-        complete = false;
+        quorum = new ReadQuorum(group, group.getReadQuorum());
         replicas.replaceAll(replica -> new Replica(replica.node));
         start(/* scoresAtReplica= */ false, nowNanos);
     }
@@ -172,14 +169,6 @@ final class GroupRead {
         }
     }
 
-    private int count(State state) {
-        int count = 0;
-        for (Replica replica : replicas) {
-            count += replica.state == state ? 1 : 0;
-        }
-        return count;
-    }
-
     private boolean hasTooManyFailures() {
         return replicas.stream().filter(replica -> !replica.hasFailed).count() < group.getReadQuorum();
     }
@@ -222,7 +211,7 @@ final class GroupRead {
                 "cause=%s: %d of the %d required replicas listed the scans of stations=%s (%s)"
                         .formatted(
                                 lacksQuorum ? "quorum" : "read",
-                                count(State.COMPLETE),
+                                quorum.getCompleteCount(),
                                 group.getReadQuorum(),
                                 range.getStationsList(),
                                 states));
@@ -273,7 +262,7 @@ final class GroupRead {
 
         /** Returns whether the group no longer needs this list. */
         boolean isObsolete() {
-            return complete || !replicas.contains(this);
+            return quorum.isReached() || !replicas.contains(this);
         }
 
         private void continueRead(long nowNanos) {
@@ -301,25 +290,25 @@ final class GroupRead {
             state = page.getStatus() == ScanPage.Status.COMPLETE ? State.COMPLETE : State.READING;
             isBetweenPages = state == State.READING;
             cursor = page.getNextCursor();
-            complete = count(State.COMPLETE) >= group.getReadQuorum();
+            if (!isBetweenPages) {
+                quorum.recordComplete(node);
+            }
             pageCount++;
             readNanos += attempt.task.getElapsedNanos(nowNanos);
             if (isBetweenPages) {
                 reviewSpeed(this, nowNanos);
             }
-            if (complete || scoringReplica == null || equals(scoringReplica)) {
+            if (quorum.isReached() || scoringReplica == null || equals(scoringReplica)) {
                 startHeldRows(nowNanos);
             }
-            scan.onPageRead(GroupRead.this, complete, nowNanos);
+            scan.onPageRead(GroupRead.this, quorum.isReached(), nowNanos);
         }
 
         void onRefusal(ScanPage.Status status, long nowNanos) {
             if (isObsolete()) {
                 return;
             }
-            if (status == ScanPage.Status.FILTER_TOO_LARGE) {
-                throw ScanFilter.createSizeError(Limits.MAX_COMPILED_FILTER_BYTES);
-            }
+            quorum.recordRefusal(node, status, nowNanos);
             if (status == ScanPage.Status.BUSY) {
                 isBusy = true;
                 hasFailed = false;
@@ -328,15 +317,8 @@ final class GroupRead {
                 if (!isBetweenPages) {
                     refuseIfBusy();
                 }
-                return;
-            }
-            if (!ScanExecution.isPurged(status)) {
-                node.recordReadRefusal(nowNanos);
-                return;
-            }
-            state = State.EXPIRED;
-            if (replicas.size() - count(State.EXPIRED) < group.getReadQuorum()) {
-                throw scan.createRetentionError(status);
+            } else if (quorum.isExpired(node)) {
+                state = State.EXPIRED;
             }
         }
 

@@ -14,15 +14,12 @@ import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.RecallQuery;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.cost.FilterPlacement;
-import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.delta.SharedDeltas;
@@ -33,31 +30,24 @@ import io.shunt.query.execution.pipeline.RowIndex;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.result.RecallComparison;
 import io.shunt.query.execution.task.TaskTracker;
+import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
 import io.shunt.query.plan.Snapshot;
-import io.shunt.query.replan.TaskStatus;
 import io.shunt.query.replan.Trigger;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link PlanNode.QuorumScan} and {@link PlanNode.DeltaFilter} of a recall. The replicas cut each group's range
- * into slices, and a slice is bound to a replica only when that is free, so a slow replica gets few of them.
+ * Runs the {@link PlanNode.QuorumScan} and {@link PlanNode.DeltaFilter} of a recall.
  */
-public final class RecallScan implements PartInput {
+public final class RecallScan implements PartInput, SliceReader.Owner {
     /** A replica runs one task, and the others hide the round trip. */
     private static final int MAX_TASKS_PER_REPLICA = 3;
 
@@ -69,8 +59,7 @@ public final class RecallScan implements PartInput {
     private final Topology topology;
     private final RecallQuery query;
     private final long queryId;
-    private final List<Group> groups = new ArrayList<>();
-    private final Map<NodeModel, Replica> replicaByNode = new HashMap<>();
+    private final SliceReader reader;
 
     /** The slices that have been read. The first is being filtered. */
     private final Queue<ListedSlice> listedSlices = new ArrayDeque<>();
@@ -99,30 +88,7 @@ public final class RecallScan implements PartInput {
         }
     }
 
-    /** A replica group, and its unfinished slices in order of time. */
-    static final class Group {
-        final int readQuorum;
-        final List<NodeModel> replicas;
-        private final List<SliceRead> reads = new ArrayList<>();
-
-        private Group(int readQuorum, List<NodeModel> replicas) {
-            this.readQuorum = readQuorum;
-            this.replicas = replicas;
-        }
-
-        void replaceRead(SliceRead read, List<SliceRead> replacements) {
-            int index = reads.indexOf(read);
-            reads.remove(index);
-            reads.addAll(index, replacements);
-        }
-    }
-
-    private static final class Replica {
-        final List<SliceTask> tasks = new ArrayList<>();
-        long retryAtNanos = Long.MIN_VALUE;
-    }
-
-    private record ListedSlice(Group group, SliceRead read, List<SliceReply> lists) {}
+    private record ListedSlice(SliceRead read, List<SliceReply> lists) {}
 
     private record FilteredSlice(long rowCount, List<KeyedScan> candidates) {}
 
@@ -141,6 +107,7 @@ public final class RecallScan implements PartInput {
         this.random = random;
         this.query = sweep.getRecall();
         this.queryId = sweep.getQueryId();
+        this.reader = new SliceReader(this, tasks, MAX_TASKS_PER_REPLICA);
         this.candidateIndex = new RowIndex(pipeline.getLedger().getArchive());
         this.pass = new Pass(pipeline.getPlan().getSnapshot());
     }
@@ -156,8 +123,7 @@ public final class RecallScan implements PartInput {
      * and verdicts.
      */
     public void rebase(Snapshot snapshot) {
-        groups.forEach(group -> group.reads.forEach(SliceRead::end));
-        groups.clear();
+        reader.clear();
         listedSlices.clear();
         rebaseCount++;
         deltas.releaseSharedDeltas(pipeline);
@@ -206,101 +172,64 @@ public final class RecallScan implements PartInput {
     }
 
     private void addGroup(ScanRange range) {
-        ReplicaGroup replicaGroup = topology.requireGroup(range.getStations(0));
-        List<NodeModel> nodes = replicaGroup.getReplicasList().stream()
-                .map(tasks.getHealth()::findNode)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(ArrayList::new));
-        Collections.shuffle(nodes, random);
-        var group = new Group(replicaGroup.getReadQuorum(), nodes);
-        group.reads.add(new SliceRead(
-                this,
-                group,
+        reader.addGroup(
+                ReplicaSet.create(topology, range, tasks.getHealth(), random),
                 ScanSlice.newBuilder()
-                        .setRange(range)
                         .setSkipsExpiredRows(query.getSkipsExpiredRows())
-                        .setRetentionMillis(topology.getState().getRetentionMillis())
-                        .build(),
-                false));
-        groups.add(group);
+                        .setRetentionMillis(topology.getState().getRetentionMillis()),
+                SliceRead.Mode.VERIFY);
     }
 
-    /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
     @Override
     public void continueReads(long nowNanos) {
         if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos)) {
-            Failure failure = findQuorumFailure();
+            Failure failure = reader.findQuorumFailure(nowNanos);
             if (failure != null) {
                 throw Failures.toException(failure);
             }
         }
         closeInputIfJoined(nowNanos);
-        if (pipeline.getLedger().getUnfinishedCount() >= config.maxUnfinishedRowCount) {
-            return;
-        }
-        Collections.rotate(groups, 1);
-        for (Group group : groups) {
-            int endIndex = Math.min(group.reads.size(), 2 * Math.max(1, group.replicas.size()));
-            int index = 0;
-            while (index < endIndex && group.reads.get(index).startTasks(nowNanos)) {
-                index++;
-            }
+        if (pipeline.getLedger().getUnfinishedCount() < config.maxUnfinishedRowCount) {
+            reader.startTasks(nowNanos);
         }
     }
 
-    /** Returns the least busy of the free replicas. One that drains or has refused a read is the last resort. */
-    @Nullable
-    NodeModel selectReplica(Group group, Set<NodeModel> excludedNodes, long nowNanos) {
-        boolean hasHealthyNode =
-                group.replicas.stream().anyMatch(node -> !excludedNodes.contains(node) && isHealthy(node, nowNanos));
-        NodeModel bestNode = null;
-        int bestTaskCount = MAX_TASKS_PER_REPLICA;
-        for (NodeModel node : group.replicas) {
-            Replica replica = getReplica(node);
-            replica.tasks.removeIf(task -> task.getState() != TaskStatus.State.RUNNING);
-            if (node.isSuspect() || (hasHealthyNode && !isHealthy(node, nowNanos))) {
-                tasks.getHealth().refresh(node, nowNanos);
-            } else if (!excludedNodes.contains(node)
-                    && nowNanos >= replica.retryAtNanos
-                    && replica.tasks.size() < bestTaskCount) {
-                bestNode = node;
-                bestTaskCount = replica.tasks.size();
-            }
-        }
-        return bestNode;
+    @Override
+    public Fragment getFragment() {
+        return pipeline.getPlan().createReadFragment(0);
     }
 
-    private static boolean isHealthy(NodeModel node, long nowNanos) {
-        return node.isUsable() && !node.hasRefusedRead(nowNanos);
+    @Override
+    public long getDeadlineNanos() {
+        return pipeline.getDeadlineNanos();
     }
 
-    private Replica getReplica(NodeModel node) {
-        return replicaByNode.computeIfAbsent(node, _ -> new Replica());
+    @Override
+    public RowPipeline findPipeline() {
+        return pipeline;
     }
 
-    void postponeReplica(NodeModel node, long nowNanos) {
-        getReplica(node).retryAtNanos = nowNanos + config.memoryNanos;
+    @Override
+    public boolean isEnded() {
+        return pipeline.isClosed();
     }
 
-    SliceTask sendTask(
-            SliceRead read,
-            NodeModel node,
-            SliceRequest.Builder request,
-            @Nullable SliceTask replacedTask,
-            long nowNanos) {
+    @Override
+    public void runStep(long nowNanos, Runnable step) {
+        pipeline.runStep(nowNanos, step);
+    }
+
+    @Override
+    public void addFilter(SliceRequest.Builder request) {
         if (request.getListsRows() && placement.prefersPushdown()) {
             request.setDelta(requireNonNull(pass.delta).encoding())
                     .addAllScorerNames(pipeline.getPlan().getSnapshot().scorerNames());
         }
-        var task = new SliceTask(tasks, pipeline, read, node, request.getListsRows(), replacedTask, nowNanos);
-        getReplica(node).tasks.add(task);
-        task.send(request);
-        return task;
     }
 
-    /** Adds the candidates of a slice, whose rows are the union of {@code lists}. */
-    void collectSlice(Group group, SliceRead read, List<SliceReply> lists) {
-        listedSlices.add(new ListedSlice(group, read, lists));
+    @Override
+    public void onSliceRead(SliceRead read, List<SliceReply> lists) {
+        listedSlices.add(new ListedSlice(read, lists));
         if (listedSlices.size() == 1) {
             filterNextSlice();
         }
@@ -344,9 +273,7 @@ public final class RecallScan implements PartInput {
         pass.rowCount += filtered.rowCount();
         pass.candidateCount += filtered.candidates().size();
         reviewPlacement(filtered, nowNanos);
-        ListedSlice slice = listedSlices.remove();
-        slice.group().reads.remove(slice.read());
-        groups.removeIf(group -> group.reads.isEmpty());
+        reader.removeRead(listedSlices.remove().read());
         if (!listedSlices.isEmpty()) {
             filterNextSlice();
         }
@@ -388,7 +315,7 @@ public final class RecallScan implements PartInput {
     }
 
     private boolean isRead() {
-        return pass.delta != null && groups.isEmpty();
+        return pass.delta != null && reader.isFinished();
     }
 
     private void closeInput(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
@@ -423,13 +350,9 @@ public final class RecallScan implements PartInput {
         return pass.rowCount;
     }
 
-    ShuntException createRetentionError(ScanPage.Status status) {
-        return ScanExecution.createRetentionError(topology, status);
-    }
-
     @Override
     public Failure describeMissingInput() {
-        Failure quorumFailure = findQuorumFailure();
+        Failure quorumFailure = reader.findQuorumFailure(deltas.nanoTime());
         if (quorumFailure != null) {
             return quorumFailure;
         }
@@ -447,23 +370,5 @@ public final class RecallScan implements PartInput {
                     .formatted(pass.rowCount);
         }
         return Failures.create(ErrorCode.DEADLINE_EXCEEDED, cause);
-    }
-
-    private @Nullable Failure findQuorumFailure() {
-        for (Group group : groups) {
-            long healthyCount = group.replicas.stream()
-                    .filter(node -> isHealthy(node, deltas.nanoTime()))
-                    .count();
-            if (healthyCount < group.readQuorum) {
-                return Failures.create(
-                        ErrorCode.INPUT_UNAVAILABLE,
-                        "cause=quorum: %d of the %d required replicas serve the scans of stations=%s"
-                                .formatted(
-                                        healthyCount,
-                                        group.readQuorum,
-                                        group.reads.getFirst().slice.getRange().getStationsList()));
-            }
-        }
-        return null;
     }
 }

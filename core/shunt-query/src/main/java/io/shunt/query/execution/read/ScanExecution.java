@@ -1,14 +1,10 @@
 package io.shunt.query.execution.read;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
-import io.shunt.api.ShuntException;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Estimates;
@@ -60,9 +56,10 @@ public final class ScanExecution implements PartInput {
         boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos)
                 && pipeline.getScoreFailures().allowsScoringAtReplica();
         for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
-            ReplicaGroup group = topology.requireGroup(range.getStations(0));
-            List<NodeModel> nodes = rankReplicas(group, nowNanos);
-            var read = new GroupRead(this, pipeline, group, range, nodes);
+            var replicas = ReplicaSet.create(topology, range, tasks.getHealth(), random);
+            rankReplicas(replicas, nowNanos);
+            List<NodeModel> nodes = replicas.nodes();
+            var read = new GroupRead(this, pipeline, replicas);
             reads.add(read);
             openReads.add(read);
             read.start(prefersReplica && !nodes.isEmpty() && scoresWell(nodes.getFirst(), nowNanos), nowNanos);
@@ -77,25 +74,21 @@ public final class ScanExecution implements PartInput {
         reads.forEach(read -> read.restart(nowNanos));
     }
 
-    /** Returns the replicas in random order, except that the unhealthy and joining ones are last. */
-    private List<NodeModel> rankReplicas(ReplicaGroup group, long nowNanos) {
-        List<NodeModel> nodes = new ArrayList<>(group.getReplicasCount());
-        for (String nodeId : group.getReplicasList()) {
-            NodeModel node = tasks.getHealth().findNode(nodeId);
-            if (node != null) {
-                nodes.add(random.nextInt(nodes.size() + 1), node);
-                if (computePenalty(node, nowNanos) > 0) {
-                    tasks.getHealth().refresh(node, nowNanos);
-                }
+    /** Moves the unhealthy and the joining replicas to the end. */
+    private void rankReplicas(ReplicaSet replicas, long nowNanos) {
+        for (NodeModel node : replicas.nodes()) {
+            if (computePenalty(node, nowNanos) > 0) {
+                tasks.getHealth().refresh(node, nowNanos);
             }
         }
-        nodes.sort(Comparator.comparingInt(
-                node -> Math.max(computePenalty(node, nowNanos), GroupChanges.isJoining(group, node.getId()) ? 2 : 0)));
-        return nodes;
+        replicas.nodes()
+                .sort(Comparator.comparingInt(node -> Math.max(
+                        computePenalty(node, nowNanos),
+                        GroupChanges.isJoining(replicas.group(), node.getId()) ? 2 : 0)));
     }
 
     private int computePenalty(NodeModel node, long nowNanos) {
-        if (!node.isUsable() || node.hasRefusedRead(nowNanos)) {
+        if (!ReplicaSet.isHealthy(node, nowNanos)) {
             return 3;
         }
         if (node.getRoundTripNanos()
@@ -162,31 +155,6 @@ public final class ScanExecution implements PartInput {
         return Math.min(
                 config.memoryNanos,
                 Math.max(config.silenceNanos, config.getStepNanos(pipeline.getDeadlineNanos() - nowNanos)));
-    }
-
-    /** Returns whether a healthy replica refuses a range with {@code status}, because it has purged rows of it. */
-    static boolean isPurged(ScanPage.Status status) {
-        return status == ScanPage.Status.OUTSIDE_RETENTION || status == ScanPage.Status.PURGED_EARLY;
-    }
-
-    ShuntException createRetentionError(ScanPage.Status status) {
-        return createRetentionError(topology, status);
-    }
-
-    static ShuntException createRetentionError(Topology topology, ScanPage.Status status) {
-        if (status == ScanPage.Status.PURGED_EARLY) {
-            return new ShuntException(
-                    ErrorCode.INPUT_UNAVAILABLE,
-                    "cause=quorum: scans between from and to were purged before the intake nodes' clocks were set back");
-        }
-        return new ShuntException(
-                ErrorCode.OUTSIDE_RETENTION,
-                "from is older than the retention of %d s%s"
-                        .formatted(
-                                topology.getState().getRetentionMillis() / 1_000,
-                                topology.getState().hasRetentionIncrease()
-                                        ? ", or than scans that expired before its increase"
-                                        : ""));
     }
 
     @Override

@@ -16,28 +16,36 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads one slice of a recall from a read quorum. One replica lists its rows, and the others prove with a digest that
- * they have the same ones. If they do not, another read unites the keys and rows of a whole quorum.
- */
+/** The read of one slice of a {@link SliceReader}. */
 final class SliceRead {
-    final ScanSlice slice;
+    enum Mode {
+        /** One replica counts its rows, which is a lower bound. */
+        COUNT,
+        /** One replica lists its rows, and the rest of a read quorum prove with a digest that they have the same ones. */
+        VERIFY,
+        /** The digests differed, so each replica of a read quorum lists its keys and rows. */
+        UNITE
+    }
 
-    private final RecallScan scan;
-    private final RecallScan.Group group;
-    private final boolean unitesReplicas;
+    final SliceReader.Group group;
+
+    private final SliceReader reader;
+    private final ScanSlice slice;
+    private final Mode mode;
+    private final ReadQuorum quorum;
     private final List<SliceTask> tasks = new ArrayList<>(2);
     private final Map<NodeModel, ScanDigest> digestByNode = new LinkedHashMap<>();
     private final Map<NodeModel, SliceReply> listByNode = new LinkedHashMap<>();
-    private final Set<NodeModel> expiredNodes = new HashSet<>();
     private @Nullable SliceTask replacedTask;
     private boolean ended;
 
-    SliceRead(RecallScan scan, RecallScan.Group group, ScanSlice slice, boolean unitesReplicas) {
-        this.scan = scan;
+    SliceRead(SliceReader reader, SliceReader.Group group, ScanSlice slice, Mode mode) {
+        this.reader = reader;
         this.group = group;
         this.slice = slice;
-        this.unitesReplicas = unitesReplicas;
+        this.mode = mode;
+        this.quorum = new ReadQuorum(
+                group.replicas(), mode == Mode.COUNT ? 1 : group.replicas().getReadQuorum());
     }
 
     boolean isEnded() {
@@ -48,8 +56,9 @@ final class SliceRead {
     boolean startTasks(long nowNanos) {
         while (!ended) {
             Set<NodeModel> countedNodes = new HashSet<>(digestByNode.keySet());
-            Set<NodeModel> excludedNodes = new HashSet<>(expiredNodes);
-            boolean lacksList = listByNode.isEmpty();
+            Set<NodeModel> excludedNodes = new HashSet<>(group.replicas().nodes());
+            excludedNodes.removeIf(node -> !quorum.isExpired(node));
+            boolean lacksList = mode != Mode.COUNT && listByNode.isEmpty();
             for (SliceTask task : tasks) {
                 if (task.isResponsible()) {
                     countedNodes.add(task.getNode());
@@ -59,22 +68,22 @@ final class SliceRead {
                     excludedNodes.add(task.getNode());
                 }
             }
-            boolean hasQuorum = countedNodes.size() >= group.readQuorum;
+            boolean hasQuorum = countedNodes.size() >= quorum.getRequiredCount();
             if (hasQuorum && !lacksList) {
                 break;
             }
             if (!hasQuorum) {
                 excludedNodes.addAll(countedNodes);
             }
-            NodeModel node = scan.selectReplica(group, excludedNodes, nowNanos);
+            NodeModel node = reader.selectReplica(group.replicas(), excludedNodes, nowNanos);
             if (node == null) {
                 return false;
             }
             SliceRequest.Builder request = SliceRequest.newBuilder()
                     .setSlice(slice)
-                    .setListsRows(lacksList || unitesReplicas)
-                    .setListsKeys(unitesReplicas);
-            tasks.add(scan.sendTask(this, node, request, replacedTask, nowNanos));
+                    .setListsRows(lacksList || mode == Mode.UNITE)
+                    .setListsKeys(mode == Mode.UNITE);
+            tasks.add(reader.sendTask(this, node, request, replacedTask, nowNanos));
         }
         return true;
     }
@@ -84,37 +93,42 @@ final class SliceRead {
             return;
         }
         if (reply.getStatus() == ScanPage.Status.PARTIAL) {
-            replaceBy(reply.getSubslicesList(), unitesReplicas);
+            replaceBy(reply.getSubslicesList(), mode);
         } else {
+            quorum.recordComplete(task.getNode());
             digestByNode.put(task.getNode(), reply.getDigest());
-            if (task.listsRows) {
+            if (task.listsRows || mode == Mode.COUNT) {
                 listByNode.put(task.getNode(), reply);
             }
-            if (digestByNode.size() >= group.readQuorum && !listByNode.isEmpty()) {
+            if (quorum.isReached() && !listByNode.isEmpty()) {
                 onQuorum();
             }
         }
-        scan.continueReads(nowNanos);
+        reader.owner.continueReads(nowNanos);
     }
 
     private void onQuorum() {
         List<SliceReply> lists = List.copyOf(listByNode.values());
-        if (unitesReplicas
-                || Collections.frequency(digestByNode.values(), lists.getFirst().getDigest()) >= group.readQuorum) {
+        if (mode == Mode.UNITE
+                || Collections.frequency(digestByNode.values(), lists.getFirst().getDigest())
+                        >= quorum.getRequiredCount()) {
             end();
-            scan.collectSlice(group, this, unitesReplicas ? lists : lists.subList(0, 1));
+            reader.owner.onSliceRead(this, mode == Mode.UNITE ? lists : lists.subList(0, 1));
         } else {
-            replaceBy(List.of(slice), true);
+            replaceBy(List.of(slice), Mode.UNITE);
         }
     }
 
-    private void replaceBy(List<ScanSlice> slices, boolean unites) {
+    private void replaceBy(List<ScanSlice> slices, Mode newMode) {
         end();
-        group.replaceRead(
-                this,
-                slices.stream()
-                        .map(other -> new SliceRead(scan, group, other, unites))
-                        .toList());
+        int index = group.reads().indexOf(this);
+        group.reads().remove(index);
+        group.reads()
+                .addAll(
+                        index,
+                        slices.stream()
+                                .map(other -> new SliceRead(reader, group, other, newMode))
+                                .toList());
     }
 
     /** The query's history retains this read, and must not retain its rows. */
@@ -124,22 +138,14 @@ final class SliceRead {
     }
 
     void onRefusal(NodeModel node, ScanPage.Status status, long nowNanos) {
-        if (status == ScanPage.Status.BUSY) {
-            // The replica is healthy, and the slice is tried again after a delay.
-            return;
-        }
-        if (!ScanExecution.isPurged(status)) {
-            node.recordReadRefusal(nowNanos);
-        } else if (!ended
-                && (status == ScanPage.Status.PURGED_EARLY || !slice.getSkipsExpiredRows())
-                && expiredNodes.add(node)
-                && group.replicas.size() - expiredNodes.size() < group.readQuorum) {
-            throw scan.createRetentionError(status);
+        // A slice that skips expired rows has only met a purge, and succeeds when it is repeated.
+        if (!ended && !(status == ScanPage.Status.OUTSIDE_RETENTION && slice.getSkipsExpiredRows())) {
+            quorum.recordRefusal(node, status, nowNanos);
         }
     }
 
     void onReplaced(SliceTask task, long nowNanos) {
         replacedTask = task;
-        scan.postponeReplica(task.getNode(), nowNanos);
+        reader.postponeReplica(task.getNode(), nowNanos);
     }
 }

@@ -15,72 +15,77 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.replan.Trigger;
 import org.jspecify.annotations.Nullable;
 
-/** The read of one slice of a recall from one replica. */
-public final class SliceTask extends WorkerTask {
+/** The read of one slice from one replica. */
+final class SliceTask extends WorkerTask {
     final boolean listsRows;
-    final PlanHistory.Entry history;
 
-    private final RowPipeline pipeline;
+    private final PlanHistory.@Nullable Entry history;
+    private final SliceReader.Owner owner;
     private final SliceRead read;
 
     SliceTask(
             TaskTracker tracker,
-            RowPipeline pipeline,
+            SliceReader.Owner owner,
             SliceRead read,
             NodeModel node,
             boolean listsRows,
             @Nullable SliceTask replacedTask,
             long nowNanos) {
-        super(tracker, pipeline.getPlan().createReadFragment(0), Lane.SWEEP, node, nowNanos);
-        this.pipeline = pipeline;
+        super(tracker, owner.getFragment(), Lane.SWEEP, node, nowNanos);
+        this.owner = owner;
         this.read = read;
         this.listsRows = listsRows;
-        this.history = pipeline.getHistory().addEntry(this, replacedTask == null ? null : replacedTask.history);
+        RowPipeline pipeline = owner.findPipeline();
+        this.history = pipeline == null
+                ? null
+                : pipeline.getHistory().addEntry(this, replacedTask == null ? null : replacedTask.history);
     }
 
     void send(SliceRequest.Builder request) {
-        sendTask(
-                getFragment().createTask().setSlice(request),
-                pipeline.getTiming().getDueNanos(sentNanos),
-                pipeline.getDeadlineNanos(),
-                0);
+        sendTask(getFragment().createTask().setSlice(request), owner.getDeadlineNanos(), owner.getDeadlineNanos(), 0);
     }
 
     @Override
     protected State commitOutput(TaskOutput output, long nowNanos) {
         SliceReply reply = output.getSlice();
         if (reply.getStatus() != ScanPage.Status.PARTIAL && reply.getStatus() != ScanPage.Status.COMPLETE) {
-            pipeline.runStep(nowNanos, () -> read.onRefusal(getNode(), getRefusal(reply.getStatus()), nowNanos));
+            owner.runStep(nowNanos, () -> read.onRefusal(getNode(), getRefusal(reply.getStatus()), nowNanos));
             return State.REJECTED;
         }
-        history.rowCount = (int) reply.getDigest().getRowCount();
-        pipeline.runStep(nowNanos, () -> read.onReply(this, reply, nowNanos));
+        if (history != null) {
+            history.rowCount = (int) reply.getDigest().getRowCount();
+        }
+        owner.runStep(nowNanos, () -> read.onReply(this, reply, nowNanos));
         return State.COMPLETED;
     }
 
     @Override
     protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
-        if (!isObsolete()) {
+        if (isObsolete()) {
+            return;
+        }
+        RowPipeline pipeline = owner.findPipeline();
+        if (pipeline != null) {
             pipeline.getHistory()
                     .addRevision(trigger, reason, history, pipeline.getLedger().getCheckpointedCount(), nowNanos);
-            read.onReplaced(this, nowNanos);
         }
+        read.onReplaced(this, nowNanos);
     }
 
     @Override
     protected boolean isObsolete() {
-        return pipeline.isClosed() || read.isEnded();
+        return owner.isEnded() || read.isEnded();
     }
 
     /** A slice is one of thousands, so it is late long before its query is. */
     @Override
     public long getSlackNanos(long nowNanos) {
-        return Math.min(pipeline.getDeadlineNanos() - nowNanos, SECONDS.toNanos(1));
+        return Math.min(owner.getDeadlineNanos() - nowNanos, SECONDS.toNanos(1));
     }
 
     @Override
     public boolean isReplacement() {
-        return history.getRevisionIndex() > 0;
+        return history != null && history.getRevisionIndex() > 0;
     }
 
     @Override

@@ -62,7 +62,7 @@ public final class SweepExecution extends QueryExecution {
     private long reservedBytes;
     private @Nullable Plan plan;
     private long versionCheckedNanos;
-    private boolean hasStartedCounting;
+    private @Nullable RowCounter counter;
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
     public SweepExecution(
@@ -227,16 +227,18 @@ public final class SweepExecution extends QueryExecution {
         }
         sources.forEach(source -> source.restartIfIdle(nowNanos));
         if (plan != null
-                && !hasStartedCounting
+                && counter == null
                 && !query.hasRecall()
                 && nowNanos - request.arrivalNanos() > SHORT_SWEEP_NANOS) {
-            hasStartedCounting = true;
-            RowCounter.startCounting(
+            counter = new RowCounter(
                     this,
                     plan.getSnapshot(),
                     router.getTaskTracker(),
                     router.getLayout().getTopology(),
-                    nowNanos);
+                    tracker.getLoop().random());
+        }
+        if (counter != null) {
+            counter.continueReads(nowNanos);
         }
     }
 
