@@ -291,6 +291,13 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                 && isMember();
     }
 
+    /** Returns whether the replica has heard from enough peers to know of every confirmed fence of the feed. */
+    boolean knowsFeedHorizon() {
+        return canAcknowledge()
+                && (state.isServing()
+                        || (isNewMember() && copy != null && copy.getCopiedFromSecond() < Long.MAX_VALUE));
+    }
+
     boolean isServing() {
         return state.isServing() && store.isLoaded();
     }
@@ -588,6 +595,9 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (!status.getHasMisplacedRows() || status.getTopologyEpoch() >= topologyEpoch) {
             recordMisplacedRows(peerId, status.getHasMisplacedRows());
         }
+        if (!knowsFeedHorizon()) {
+            store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
+        }
         incarnations.learnStatus(peerId, status);
         handoff.recordStatus(peerId, status.getHandoff());
         return true;
@@ -598,6 +608,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
+                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos())
                 .setHasMisplacedRows(nodeIdsWithMisplacedRows.contains(ownId))
                 .setTopologyEpoch(topologyEpoch);
         incarnations.addToStatus(status);

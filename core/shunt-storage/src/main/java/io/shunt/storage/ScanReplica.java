@@ -38,6 +38,7 @@ import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.OverlayDisk;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.Bucket;
+import io.shunt.storage.store.HistoryReader;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
 import io.shunt.storage.store.Scrubber;
@@ -69,6 +70,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final RollbackDetector rollbackDetector;
     private final StationCheck stationCheck;
     private final WriteHandler writeHandler;
+    private final HistoryHandler historyHandler;
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
     /** Every group of {@link #topology}. */
     private final Map<Integer, ReplicaGroup> groupById = new LinkedHashMap<>();
@@ -141,6 +143,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         });
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
+        this.historyHandler = new HistoryHandler(
+                store, new HistoryReader(context.loop(), store, disk, readExecutor), this::findReadableReplica);
         this.scrubber = new Scrubber(context, store, disk, readExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());
@@ -295,6 +299,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 return true;
             }
         }
+        if (message.hasHistoryRequest()) {
+            return needsLaterEpoch(message.getHistoryRequest().getGroup());
+        }
         return isLaterEpoch(
                 message.getRepairRequest().getGroupId(),
                 message.getRepairRequest().getGroupEpoch());
@@ -312,6 +319,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private void handleMessage(Peer sender, StorageMessage message) {
         if (message.hasWriteRequest()) {
             writeHandler.write(sender, message.getWriteRequest());
+        } else if (message.hasHistoryRequest()) {
+            historyHandler.answerRequest(sender, message.getHistoryRequest());
         } else if (message.hasRepairRequest()) {
             GroupReplica replica =
                     replicaByGroupId.get(message.getRepairRequest().getGroupId());
@@ -466,8 +475,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             total.merge(bucket);
         }
         return ScanDigest.newBuilder()
-                .setRowCount(total.rowCount)
-                .setKeyHighSum(total.keySum)
+                .setRowCount(total.getScanCount())
+                .setKeyHighSum(total.getScanKeySum())
                 .build();
     }
 

@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.protocol.wire.WriteReply;
 import io.shunt.protocol.wire.WriteRequest;
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.ScanStore;
@@ -95,6 +96,9 @@ final class WriteHandler {
             writtenRowCounter.add(store.append(
                     rows,
                     offset -> {
+                        if (!DecisionRows.isScan(rows.getArray(), offset)) {
+                            return admitDecisionRow(replica, rows.getArray(), offset, acceptedRange, ack);
+                        }
                         boolean accepted =
                                 RetentionWindow.contains(acceptedRange, Rows.getEpochNanos(rows.getArray(), offset));
                         if (!accepted) {
@@ -111,6 +115,22 @@ final class WriteHandler {
             store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> pendingAcks.forEach(this::addAck));
         }
         sendReplies();
+    }
+
+    /** Returns whether to store a row that is not a scan. One behind the horizon is stored, because it may be the only copy. */
+    private boolean admitDecisionRow(
+            GroupReplica replica, byte[] rows, int offset, TimeRange acceptedRange, WriteAck.Builder ack) {
+        long feedNanos = Rows.getEpochNanos(rows, offset);
+        boolean isAccepted = RetentionWindow.contains(acceptedRange, feedNanos);
+        boolean counts = DecisionRows.isFence(rows, offset)
+                ? store.feedHorizon.tryFence(feedNanos)
+                : isAccepted && replica.knowsFeedHorizon() && feedNanos >= store.feedHorizon.getNanos();
+        if (!counts) {
+            ack.addRefusedFeedNanos(feedNanos)
+                    .setOpenFeedRange(acceptedRange.toBuilder()
+                            .setFromNanos(Math.max(acceptedRange.getFromNanos(), store.feedHorizon.getNanos())));
+        }
+        return isAccepted && DecisionRows.hasDecisions(rows, offset);
     }
 
     /** This node's clock and a scan are both before the watermark. If the peers' clocks are too, the site's time was corrected. */

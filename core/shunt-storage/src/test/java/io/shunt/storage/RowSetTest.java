@@ -77,7 +77,7 @@ class RowSetTest {
                 .build();
         var output = new RowBuffer();
         for (int position = 0; position >= 0; ) {
-            position = set.copyMatches(new RowFilter(0, query, 0), position, output, output.getSize() + 10_000);
+            position = set.copyMatches(new RowFilter(0, query, 0, false), position, output, output.getSize() + 10_000);
         }
         return output.asByteString().toByteArray();
     }

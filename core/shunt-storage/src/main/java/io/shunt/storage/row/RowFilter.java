@@ -13,13 +13,20 @@ public final class RowFilter {
     private final long toNanos;
     private final long partitionMask;
     private final long partitionIndex;
+
     private final int[] stationIndexes;
     private final long[] seconds;
     /** The bytes with which the payloads of each station start. */
     private final byte[][] payloadPrefixes;
 
+    /** One bit for each selected station index. */
+    private final int stationMask;
+
+    public final boolean includesDecisions;
+
     /** Also excludes the rows before {@code firstSecond}, which earlier pages have covered. */
-    public RowFilter(int groupId, RowQuery query, long firstSecond) {
+    public RowFilter(int groupId, RowQuery query, long firstSecond, boolean includesDecisions) {
+        this.includesDecisions = includesDecisions;
         this.groupId = groupId;
         this.fromNanos = Math.max(query.getRange().getFromNanos(), SECONDS.toNanos(firstSecond));
         this.toNanos = query.getRange().getToNanos();
@@ -28,6 +35,11 @@ public final class RowFilter {
         this.stationIndexes = new int[query.getStationIndexesCount()];
         Arrays.setAll(stationIndexes, query::getStationIndexes);
         Arrays.sort(stationIndexes);
+        int mask = stationIndexes.length == 0 ? -1 : 0;
+        for (int stationIndex : stationIndexes) {
+            mask |= 1 << stationIndex;
+        }
+        this.stationMask = mask;
         this.seconds = new long[query.getSecondsCount()];
         Arrays.setAll(seconds, query::getSeconds);
         this.payloadPrefixes = new byte[query.getStationNamesCount()][];
@@ -59,7 +71,16 @@ public final class RowFilter {
                 && Rows.getGroupId(rows, offset) == groupId
                 && (Rows.getKeyLow(rows, offset) & partitionMask) == partitionIndex
                 && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0)
-                && (stationIndexes.length == 0
+                && (DecisionRows.isScan(rows, offset) ? matchesStation(rows, offset) : includesDecisions);
+    }
+
+    /** Returns whether {@code otherMask}, which has one bit for each station index, has a selected station. */
+    public boolean overlapsStations(int otherMask) {
+        return (stationMask & otherMask) != 0;
+    }
+
+    private boolean matchesStation(byte[] rows, int offset) {
+        return (stationIndexes.length == 0
                         || Arrays.binarySearch(stationIndexes, Rows.getStationIndex(rows, offset)) >= 0)
                 && (payloadPrefixes.length == 0 || hasOwnStationIndex(rows, offset));
     }

@@ -37,6 +37,13 @@ public final class DurableState {
     /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
     private long uncheckedStartPosition = -1;
 
+    /** See {@link FeedHorizon}. Whoever changes it calls {@link #markDirty}. */
+    long feedLeaseNanos;
+
+    long savedFeedLeaseNanos;
+    /** The lease that the previous process left. */
+    long restoredFeedLeaseNanos;
+
     private boolean isCheckSaved;
     private boolean isRestored;
     private boolean dirty;
@@ -56,6 +63,8 @@ public final class DurableState {
         for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
             watermark.merge(copy);
             manifest.merge(copy);
+            restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
+            feedLeaseNanos = Math.max(feedLeaseNanos, restoredFeedLeaseNanos);
             for (GroupState group : copy.getGroupsList()) {
                 getHistory(group.getGroupId()).merge(group);
                 getRollbacks(group.getGroupId()).merge(group);
@@ -164,6 +173,7 @@ public final class DurableState {
                 .setEpoch(getEpoch(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);
+        builder.setFeedLeaseNanos(feedLeaseNanos);
         if (uncheckedStartPosition >= 0) {
             builder.setUncheckedStartPosition(uncheckedStartPosition);
         }
@@ -185,6 +195,7 @@ public final class DurableState {
 
     private void finishSave(StoreState state) {
         isCheckSaved = !state.hasUncheckedStartPosition();
+        savedFeedLeaseNanos = state.getFeedLeaseNanos();
         saving = false;
         failure = null;
         if (dirty) {

@@ -3,9 +3,11 @@ package io.shunt.storage.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.Rows;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** What a range of one segment adds to the index. It is computed off the event loop, after a commit or a load. */
 record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
@@ -34,32 +36,34 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
 
     private void addBlock(byte[] data, int start, int end, int baseOffset) {
         long maxEpochNanos = 0;
-        Bucket.Id bucketId = null;
-        Bucket bucket = null;
+        IntConsumer addParcel = segment::addParcel;
+        int previousGroupId = -1;
         // A group has at most 32 stations.
         int decodedStations = 0;
-        for (int offset = start + Blocks.HEADER_BYTES; offset < end; offset += Rows.getLength(data, offset)) {
-            long epochSecond = Rows.getEpochSecond(data, offset);
-            int groupId = Rows.getGroupId(data, offset);
-            if (bucketId != null && bucketId.groupId() != groupId) {
-                decodedStations = 0;
-            }
-            int stationBit = 1 << Rows.getStationIndex(data, offset);
-            if ((decodedStations & stationBit) == 0) {
-                decodedStations |= stationBit;
-                segment.stations.add(StoredStation.decode(data, offset));
-            }
-            if (bucket == null
-                    || bucketId == null
-                    || bucketId.epochSecond() != epochSecond
-                    || bucketId.groupId() != groupId) {
-                bucketId = new Bucket.Id(epochSecond, groupId);
-                bucket = buckets.computeIfAbsent(bucketId, _ -> new Bucket());
-                segment.extents.add(groupId, epochSecond, epochSecond, baseOffset + start, baseOffset + end);
-                segment.minEpochSecond = Math.min(segment.minEpochSecond, epochSecond);
-            }
-            bucket.addRow(data, offset);
-            maxEpochNanos = Math.max(maxEpochNanos, Rows.getEpochNanos(data, offset));
+        for (int offset = start + Blocks.HEADER_BYTES; offset < end; ) {
+            var id = new Bucket.Id(Rows.getEpochSecond(data, offset), Rows.getGroupId(data, offset));
+            boolean isScan = DecisionRows.isScan(data, offset);
+            Bucket bucket = buckets.computeIfAbsent(id, _ -> new Bucket());
+            var extent = new Extent(id.groupId(), baseOffset + start, baseOffset + end);
+            decodedStations = id.groupId() == previousGroupId ? decodedStations : 0;
+            previousGroupId = id.groupId();
+            do {
+                extent.addRow(data, offset);
+                if ((extent.stationMask & ~decodedStations) != 0) {
+                    decodedStations |= extent.stationMask;
+                    segment.stations.add(StoredStation.decode(data, offset));
+                }
+                bucket.addRow(data, offset);
+                DecisionRows.visitParcelHashes(data, offset, addParcel);
+                offset += Rows.getLength(data, offset);
+            } while (offset < end
+                    && Rows.getEpochSecond(data, offset) == id.epochSecond()
+                    && Rows.getGroupId(data, offset) == id.groupId()
+                    && DecisionRows.isScan(data, offset) == isScan);
+            segment.extents.add(extent);
+            segment.groupIds.add(id.groupId());
+            segment.minEpochSecond = Math.min(segment.minEpochSecond, id.epochSecond());
+            maxEpochNanos = Math.max(maxEpochNanos, extent.maxNanos);
         }
         Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);
         long leadMillis = Math.clamp(

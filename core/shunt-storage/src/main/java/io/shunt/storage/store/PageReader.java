@@ -12,7 +12,6 @@ import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.RowFilter;
 import io.shunt.storage.row.RowSet;
 import io.shunt.storage.row.Rows;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,19 +60,7 @@ public final class PageReader {
             RowPage.Builder page,
             Consumer<@Nullable RowPage> onPage) {}
 
-    private static final class CorruptionException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        final transient Segment segment;
-
-        CorruptionException(Segment segment, IOException cause) {
-            super(cause);
-            this.segment = segment;
-        }
-    }
-
     private final ScanStore store;
-    private final Disk disk;
     private final BackgroundExecutor executor;
     private final LongAdder cachePageCounter;
     private final LongAdder diskPageCounter;
@@ -84,14 +71,14 @@ public final class PageReader {
     private final Deque<DiskRead> queuedCopyReads = new ArrayDeque<>();
 
     /** Only the executor's thread uses it. */
-    private byte[] readBuffer = {};
+    private final BlockReader blocks;
 
     private int queuedBytes;
     private int runningBytes;
 
     public PageReader(ScanStore store, Disk disk, BackgroundExecutor executor, Metrics metrics) {
         this.store = store;
-        this.disk = disk;
+        this.blocks = new BlockReader(disk);
         this.executor = executor;
         this.cachePageCounter = metrics.getCounter("storage_pages_read_total{source=\"cache\"}");
         this.diskPageCounter = metrics.getCounter("storage_pages_read_total{source=\"disk\"}");
@@ -119,7 +106,7 @@ public final class PageReader {
         }
         NavigableMap<Long, Bucket> buckets =
                 store.index.getBuckets(groupId).subMap(firstSecond, true, lastSecond, true);
-        var filter = new RowFilter(groupId, query, firstSecond);
+        var filter = new RowFilter(groupId, query, firstSecond, /* includesDecisions= */ isForMerge);
         RowPage cachedPage = readMemory(buckets, query, filter);
         if (cachedPage != null) {
             cachePageCounter.increment();
@@ -205,7 +192,7 @@ public final class PageReader {
                 .build();
     }
 
-    /** Returns null if the page needs a second that is not cached. */
+    /** Returns null if the page needs a second that is not cached, or a decision row. */
     private @Nullable RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
         cachePage.clear();
         RowPage.Builder page = RowPage.newBuilder();
@@ -215,7 +202,7 @@ public final class PageReader {
             if (!filter.overlapsSeconds(second, second)) {
                 continue;
             }
-            if (rows == null) {
+            if (rows == null || (filter.includesDecisions && entry.getValue().decisionRowCount > 0)) {
                 return null;
             }
             int startPosition = second == cursor.getSecond() ? cursor.getCacheOffset() : 0;
@@ -243,7 +230,7 @@ public final class PageReader {
         for (Segment segment :
                 store.getSegments().tailMap(Segment.getId(position)).values()) {
             int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
-            for (ExtentIndex.Extent extent : segment.findExtents(filter)) {
+            for (Extent extent : segment.findExtents(filter)) {
                 int startOffset = Math.max(offset, extent.startOffset);
                 if (startOffset >= extent.endOffset) {
                     continue;
@@ -272,9 +259,9 @@ public final class PageReader {
         int byteCount = 0;
         for (Segment segment : store.getSegments().sequencedValues().reversed()) {
             int offset = segment.length;
-            List<ExtentIndex.Extent> extents = new ArrayList<>(segment.findExtents(filter));
+            List<Extent> extents = new ArrayList<>(segment.findExtents(filter));
             extents.sort(Comparator.comparingInt(extent -> -extent.endOffset));
-            for (ExtentIndex.Extent extent : extents) {
+            for (Extent extent : extents) {
                 byteCount += Math.max(0, Math.min(offset, extent.endOffset) - extent.startOffset);
                 offset = Math.min(offset, extent.startOffset);
                 if (byteCount >= tailBytes) {
@@ -294,7 +281,7 @@ public final class PageReader {
                     () -> readRanges(read.ranges(), read.filter(), read.visitor()),
                     rows -> finishRead(read, read.page().setRows(rows).build()),
                     exception -> {
-                        if (exception instanceof CorruptionException corruption) {
+                        if (exception instanceof BlockReader.CorruptionException corruption) {
                             store.reportReadFailure(corruption.segment, exception);
                         }
                         finishRead(read, null);
@@ -310,40 +297,17 @@ public final class PageReader {
 
     /** Runs on the executor's thread. */
     private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter, SliceSource.@Nullable RowVisitor visitor)
-            throws CorruptionException {
+            throws BlockReader.CorruptionException {
         var output = new RowBuffer();
         ObjIntConsumer<byte[]> onRow =
                 visitor == null ? output::append : (rows, offset) -> Rows.visitRow(rows, offset, visitor);
         for (SegmentRange range : ranges) {
-            try {
-                readRange(range, filter, onRow);
-            } catch (IOException exception) {
-                throw new CorruptionException(range.segment(), exception);
-            }
+            blocks.readRows(range.segment(), range.startOffset(), range.endOffset(), (rows, offset) -> {
+                if (filter.matches(rows, offset)) {
+                    onRow.accept(rows, offset);
+                }
+            });
         }
         return output.asByteString();
-    }
-
-    private void readRange(SegmentRange range, RowFilter filter, ObjIntConsumer<byte[]> onRow) throws IOException {
-        Segment segment = range.segment();
-        int length = range.endOffset() - range.startOffset();
-        if (readBuffer.length < length) {
-            readBuffer = new byte[length + length / 8];
-        }
-        byte[] data = readBuffer;
-        int readLength = disk.readInto(Segment.formatFileName(segment.id), range.startOffset(), length, data);
-        for (int end = 0; end < length; ) {
-            int start = Blocks.findBlock(data, end, readLength);
-            if (start != end
-                    && (start < 0 || !segment.isKnownGap(range.startOffset() + end, range.startOffset() + start))) {
-                throw new IOException("no intact block at offset=" + (range.startOffset() + end));
-            }
-            end = start + Blocks.getLength(data, start);
-            for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {
-                if (filter.matches(data, offset)) {
-                    onRow.accept(data, offset);
-                }
-            }
-        }
     }
 }

@@ -67,8 +67,8 @@ public final class RetiredSegments {
     }
 
     private boolean isRetired(Segment segment) {
-        return !segment.stations.isEmpty()
+        return !segment.groupIds.isEmpty()
                 && !unreadableSegmentIds.contains(segment.id)
-                && segment.stations.stream().allMatch(station -> groupIds.contains(station.groupId()));
+                && groupIds.containsAll(segment.groupIds);
     }
 }

@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.storage.row.CacheMemory;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.RowSet;
+import io.shunt.storage.row.Rows;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedSet;
@@ -17,7 +20,7 @@ import java.util.TreeSet;
 
 /**
  * The buckets of every group, and the cache of their rows. A bucket is cached from its creation until it is evicted, and
- * never again, so a cached bucket holds all its rows. The cache also removes duplicates before they reach the log.
+ * never again, so a cached bucket holds all its scans. The cache also removes duplicates before they reach the log.
  */
 public final class ScanIndex {
     public static final long MAX_CACHE_BYTES = 32 << 20;
@@ -99,6 +102,12 @@ public final class ScanIndex {
         if (cachedRows == null) {
             return true;
         }
+        if (!DecisionRows.isScan(rows, offset)) {
+            if (bucket.cachedDecisionKeys == null) {
+                bucket.cachedDecisionKeys = new HashSet<>();
+            }
+            return bucket.cachedDecisionKeys.add(Rows.getKeyHigh(rows, offset));
+        }
         cacheBytes -= cachedRows.getMemoryBytes();
         boolean added = cachedRows.add(rows, offset);
         cacheBytes += cachedRows.getMemoryBytes();
@@ -124,7 +133,7 @@ public final class ScanIndex {
                 getBuckets(id.groupId())
                         .computeIfAbsent(id.epochSecond(), _ -> new Bucket())
                         .merge(deltaBucket);
-                rowCountByGroupId.merge(id.groupId(), deltaBucket.rowCount, Long::sum);
+                rowCountByGroupId.merge(id.groupId(), deltaBucket.getScanCount(), Long::sum);
                 if (loaded) {
                     evict(id);
                 }
@@ -138,9 +147,8 @@ public final class ScanIndex {
             Bucket bucket = getBuckets(id.groupId()).get(id.epochSecond());
             if (bucket != null) {
                 evict(id);
-                bucket.rowCount -= deltaBucket.rowCount;
-                bucket.keySum -= deltaBucket.keySum;
-                rowCountByGroupId.merge(id.groupId(), -deltaBucket.rowCount, Long::sum);
+                bucket.subtract(deltaBucket);
+                rowCountByGroupId.merge(id.groupId(), -deltaBucket.getScanCount(), Long::sum);
             }
         });
     }
@@ -159,7 +167,7 @@ public final class ScanIndex {
         bucketsByGroup.forEach((groupId, buckets) -> {
             while (!buckets.isEmpty() && buckets.firstKey() < epochSecond) {
                 Map.Entry<Long, Bucket> entry = buckets.pollFirstEntry();
-                rowCountByGroupId.merge(groupId, -entry.getValue().rowCount, Long::sum);
+                rowCountByGroupId.merge(groupId, -entry.getValue().getScanCount(), Long::sum);
                 evict(new Bucket.Id(entry.getKey(), groupId));
             }
         });
@@ -174,6 +182,7 @@ public final class ScanIndex {
         if (bucket != null) {
             RowSet rows = requireNonNull(bucket.cachedRows);
             bucket.cachedRows = null;
+            bucket.cachedDecisionKeys = null;
             cacheBytes -= rows.getMemoryBytes();
             rows.release();
         }

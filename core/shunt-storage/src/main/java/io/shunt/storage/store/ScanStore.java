@@ -17,6 +17,7 @@ import io.shunt.storage.disk.OverlayDisk;
 import io.shunt.storage.retention.PeerClocks;
 import io.shunt.storage.retention.PurgePolicy;
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import java.io.IOException;
@@ -90,6 +91,7 @@ public final class ScanStore implements SegmentWriter.Owner {
     public final PurgePolicy purgePolicy;
     public final MergePermits mergePermits;
     public final FreeSpace freeSpace;
+    public final FeedHorizon feedHorizon;
     public final RetiredSegments retiredSegments;
 
     private final EventLoop loop;
@@ -143,6 +145,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         Metrics metrics = context.metrics();
         this.damage = new SegmentDamage(state, metrics);
         this.mergePermits = new MergePermits(loop);
+        this.feedHorizon = new FeedHorizon(state, window);
         this.freeSpace = new FreeSpace(disk, readExecutor);
         this.retiredSegments = new RetiredSegments(this, disk, readExecutor);
         metrics.registerGauge("storage_rows", index::getRowCount);
@@ -254,7 +257,7 @@ public final class ScanStore implements SegmentWriter.Owner {
     }
 
     /**
-     * Appends the rows that {@code filter} selects by offset, except known duplicates, and returns their count. The
+     * Appends the rows that {@code filter} selects by offset, except known duplicates, and returns the count of the scans. The
      * caller has checked {@link SegmentWriter#hasCapacity}.
      *
      * @param minCachedSecond no earlier second enters the cache
@@ -279,7 +282,7 @@ public final class ScanStore implements SegmentWriter.Owner {
             }
             if (index.addRow(bucket, rows, offset)) {
                 writer.append(rows, offset);
-                appendedCount++;
+                appendedCount += DecisionRows.isScan(rows, offset) ? 1 : 0;
             }
         }
         return appendedCount;

@@ -1,7 +1,9 @@
 package io.shunt.storage.store;
 
 import io.shunt.protocol.wire.ByteRanges;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowFilter;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,12 @@ public final class Segment {
     boolean hasTrailingGarbage;
 
     final ExtentIndex extents = new ExtentIndex();
+    final ParcelFilter parcels = new ParcelFilter();
+    /** The groups with scans or decision rows. */
+    final Set<Integer> groupIds = new HashSet<>();
+    /** A filter would report gaps in too many segments, and every lookup reads all gaps. */
+    boolean hasDecisionGaps;
+
     final Set<StoredStation> stations = new LinkedHashSet<>();
     long minEpochSecond = Long.MAX_VALUE;
     public long maxEpochSecond = Long.MIN_VALUE;
@@ -45,6 +53,9 @@ public final class Segment {
         length = Math.max(length, tail.length);
         intactBytes += tail.intactBytes;
         extents.addAll(tail.extents);
+        parcels.addAll(tail.parcels);
+        groupIds.addAll(tail.groupIds);
+        hasDecisionGaps |= tail.hasDecisionGaps;
         stations.addAll(tail.stations);
         minEpochSecond = Math.min(minEpochSecond, tail.minEpochSecond);
         maxEpochSecond = Math.max(maxEpochSecond, tail.maxEpochSecond);
@@ -52,7 +63,15 @@ public final class Segment {
         newestRowUptimeMillis = Math.max(newestRowUptimeMillis, tail.newestRowUptimeMillis);
     }
 
-    List<ExtentIndex.Extent> findExtents(RowFilter filter) {
+    void addParcel(int hash) {
+        if (hash == DecisionRows.GAP_HASH) {
+            hasDecisionGaps = true;
+        } else {
+            parcels.add(hash);
+        }
+    }
+
+    List<Extent> findExtents(RowFilter filter) {
         return filter.overlapsSeconds(minEpochSecond, maxEpochSecond) ? extents.findExtents(filter) : List.of();
     }
 

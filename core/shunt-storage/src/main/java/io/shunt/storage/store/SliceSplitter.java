@@ -27,8 +27,8 @@ public final class SliceSplitter {
         for (Map.Entry<Long, Bucket> entry :
                 buckets.subMap(firstSecond, Math.max(firstSecond, endSecond)).entrySet()) {
             Bucket bucket = entry.getValue();
-            long bucketRowCount =
-                    (bucket.cachedRows == null ? bucket.rowCount : bucket.cachedRows.getRowCount()) / partitionCount;
+            long bucketRowCount = (bucket.cachedRows == null ? bucket.getScanCount() : bucket.cachedRows.getRowCount())
+                    / partitionCount;
             if (rowCount > 0 && rowCount + bucketRowCount > maxRowCount) {
                 Time boundary = Time.newBuilder().setEpochSecond(entry.getKey()).build();
                 addPartitions(

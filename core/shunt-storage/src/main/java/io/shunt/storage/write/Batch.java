@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteAck;
 import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ final class Batch {
 
         int discardingReplicaCount;
         boolean confirmed;
+        /** The part is one of the {@link DecisionRows}. */
+        boolean hasFeedTime;
 
         Part(PendingWrite write) {
             this.write = write;
@@ -102,6 +105,7 @@ final class Batch {
         Rows.encode(scan, group.getId(), stationIndex, rows);
         long epochNanos = Rows.getEpochNanos(rows.getArray(), offset);
         Part part = parts.getLast();
+        part.hasFeedTime = !DecisionRows.isScan(rows.getArray(), offset);
         part.minEpochNanos = Math.min(part.minEpochNanos, epochNanos);
         part.maxEpochNanos = Math.max(part.maxEpochNanos, epochNanos);
     }
@@ -136,6 +140,12 @@ final class Batch {
         acknowledgingReplicas |= 1 << replicaIndex;
         if (ack.hasAcceptedRange()) {
             parts.forEach(part -> recordRefusal(part, replicaIndex, ack.getAcceptedRange(), nowNanos));
+        }
+        if (ack.hasOpenFeedRange()) {
+            parts.stream()
+                    .filter(part ->
+                            part.hasFeedTime && ack.getRefusedFeedNanosList().contains(part.minEpochNanos))
+                    .forEach(part -> recordRefusal(part, replicaIndex, TimeRange.getDefaultInstance(), nowNanos));
         }
         if (Integer.bitCount(acknowledgingReplicas) >= writeQuorum) {
             for (Part part : parts) {

@@ -93,6 +93,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     private long pendingBytes;
     private boolean timerScheduled;
     private boolean isPinning;
+    private Consumer<ReplicaGroup> flushListener = _ -> {};
 
     /** The writer must get only pinned topologies. It calls {@code pinner} when a replica knows a later one. */
     public QuorumWriter(NodeContext context, TopologyPinner pinner) {
@@ -172,6 +173,16 @@ public final class QuorumWriter implements Component, ScanWriter {
         startWrite(scans, checkAdmission(scans, window.getRange()), timeoutNanos, onOutcome);
     }
 
+    /** Like {@link #write}, for one of the {@link DecisionRows}. Its station must be known, and the caller limits its memory. */
+    public void writeDecisionRow(EncodedScan row, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
+        startWrite(List.of(row), /* refusal= */ null, timeoutNanos, onOutcome);
+    }
+
+    /** {@code listener} is called before a group's queued rows are sent, and may add decision rows of that group to them. */
+    public void setFlushListener(Consumer<ReplicaGroup> listener) {
+        flushListener = listener;
+    }
+
     private void startWrite(
             List<EncodedScan> scans,
             @Nullable Failure refusal,
@@ -200,6 +211,9 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     @Override
     public void flush() {
+        for (int index = 0, count = unsentBatches.size(); index < count; index++) {
+            flushListener.accept(unsentBatches.get(index).route().group);
+        }
         for (RoutedBatch routed : unsentBatches) {
             if (routed.route().openBatch != null) {
                 routed.route().openBatch = null;

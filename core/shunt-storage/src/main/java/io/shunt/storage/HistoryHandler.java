@@ -1,0 +1,79 @@
+package io.shunt.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryPage;
+import io.shunt.protocol.wire.HistoryReply;
+import io.shunt.protocol.wire.HistoryRequest;
+import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.StorageMessage;
+import io.shunt.protocol.wire.Time;
+import io.shunt.protocol.wire.TimeRange;
+import io.shunt.storage.row.Rows;
+import io.shunt.storage.store.HistoryReader;
+import io.shunt.storage.store.ScanStore;
+import java.time.Instant;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a coordinator's parcel lookups and reads of the feed. */
+final class HistoryHandler {
+    private final ScanStore store;
+    private final HistoryReader reader;
+    private final Function<ScanRange, @Nullable GroupReplica> findReadableReplica;
+
+    HistoryHandler(
+            ScanStore store, HistoryReader reader, Function<ScanRange, @Nullable GroupReplica> findReadableReplica) {
+        this.store = store;
+        this.reader = reader;
+        this.findReadableReplica = findReadableReplica;
+    }
+
+    void answerRequest(Peer sender, HistoryRequest request) {
+        long fromNanos = request.getFeed().getFromNanos();
+        ScanRange range = request.getGroup().toBuilder()
+                .setFrom(Time.newBuilder().setEpochSecond(Rows.toEpochSecond(fromNanos)))
+                .build();
+        GroupReplica replica = findReadableReplica.apply(range);
+        // Rows that a failing disk has not taken are not in the segments.
+        if (replica == null
+                || store.writer.getFailure() != null
+                || (request.hasFeed()
+                        && !store.feedHorizon.tryRaise(request.getFeed().getToNanos()))) {
+            sendReply(sender, request, null);
+            return;
+        }
+        long incarnation = replica.getIncarnation();
+        Runnable read = () -> reader.read(request, page -> {
+            boolean isValid =
+                    replica.equals(findReadableReplica.apply(range)) && replica.getIncarnation() == incarnation;
+            sendReply(sender, request, isValid ? page : null);
+        });
+        if (request.hasFeed()) {
+            // A row that was ahead of the horizon when it arrived may still be confirmed.
+            store.writer.runAfterCommit(read);
+        } else {
+            read.run();
+        }
+    }
+
+    private void sendReply(Peer sender, HistoryRequest request, HistoryPage.@Nullable Builder page) {
+        HistoryReply.Builder reply = HistoryReply.newBuilder().setRequestId(request.getRequestId());
+        if (page != null) {
+            long fromNanos = request.hasFeed()
+                    ? Math.max(request.getFeed().getFromNanos(), SECONDS.toNanos(store.state.getWatermarkSecond()))
+                    : store.getAcceptedRange().getFromNanos();
+            TimeRange range = TimeRange.newBuilder()
+                    .setFromNanos(request.getFeed().getFromNanos())
+                    .setToNanos(Math.min(page.getToNanos(), Rows.toEpochNanos(Instant.MAX)))
+                    .build();
+            reply.setPage(page.setFromNanos(fromNanos)
+                    .setLacksPurgedRows(store.purgePolicy.checkRange(range, /* skipsExpiredRows= */ true) != null));
+        }
+        sender.send(Envelope.newBuilder()
+                .setStorage(StorageMessage.newBuilder().setHistoryReply(reply))
+                .build());
+    }
+}

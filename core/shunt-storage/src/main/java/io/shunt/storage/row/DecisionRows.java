@@ -1,0 +1,99 @@
+package io.shunt.storage.row;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.wire.FeedFilter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * The rows that hold decisions instead of a scan. The time of such a row is its feed time, and its first byte is one that
+ * starts no scan. See docs/decisions.md.
+ *
+ * <pre>
+ * decision row   int8 0 | int32 count | count times int32 parcel hash | DecisionBatch
+ * probe          int8 1
+ * fence          int8 2
+ * </pre>
+ *
+ * A replica acknowledges a probe as it would a decision row. A fence makes it refuse those with an earlier time. It stores
+ * neither.
+ */
+public final class DecisionRows {
+    /** A gap is indexed under this value, which no parcel has. */
+    public static final int GAP_HASH = 0;
+
+    /** The low half of the key of a row with a gap, which belongs to every partition of the feed. */
+    public static final long GAP_KEY_LOW = 0;
+
+    private static final byte DECISIONS = 0;
+    private static final byte PROBE = 1;
+    private static final byte FENCE = 2;
+    private static final int HASHES_OFFSET = 1 + Integer.BYTES;
+
+    public static final ByteString PROBE_PAYLOAD = ByteString.copyFrom(new byte[] {PROBE});
+    public static final ByteString FENCE_PAYLOAD = ByteString.copyFrom(new byte[] {FENCE});
+
+    private DecisionRows() {}
+
+    /** Returns the part of a payload that precedes its batch. */
+    public static ByteString encodeHeader(List<int[]> parcelHashes) {
+        int count = 0;
+        for (int[] hashes : parcelHashes) {
+            count += hashes.length;
+        }
+        ByteBuffer header = ByteBuffer.allocate(HASHES_OFFSET + Integer.BYTES * count)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(DECISIONS)
+                .putInt(count);
+        parcelHashes.forEach(header.asIntBuffer()::put);
+        return UnsafeByteOperations.unsafeWrap(header.array());
+    }
+
+    public static boolean isScan(byte[] rows, int offset) {
+        return Rows.getLength(rows, offset) == Rows.HEADER_BYTES || rows[offset + Rows.HEADER_BYTES] > FENCE;
+    }
+
+    /** The row must not be a scan. */
+    public static boolean isFence(byte[] rows, int offset) {
+        return rows[offset + Rows.HEADER_BYTES] == FENCE;
+    }
+
+    /** The row must not be a scan. */
+    public static boolean hasDecisions(byte[] rows, int offset) {
+        return rows[offset + Rows.HEADER_BYTES] == DECISIONS;
+    }
+
+    public static boolean isInPartition(byte[] rows, int offset, FeedFilter filter) {
+        long keyLow = Rows.getKeyLow(rows, offset);
+        return filter.getPartitionCount() <= 1
+                || keyLow == GAP_KEY_LOW
+                || Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex();
+    }
+
+    /** Returns a view of the encoded batch of a decision row. */
+    public static ByteString getBatch(byte[] rows, int offset) {
+        int start = getBatchOffset(rows, offset);
+        return UnsafeByteOperations.unsafeWrap(rows, start, offset + Rows.getLength(rows, offset) - start);
+    }
+
+    /** Passes the {@linkplain ParcelHash hash} of each parcel of a stored row to {@code consumer}. */
+    public static void visitParcelHashes(byte[] rows, int offset, IntConsumer consumer) {
+        int payloadOffset = offset + Rows.HEADER_BYTES;
+        if (isScan(rows, offset)) {
+            consumer.accept(ParcelHash.hashScan(rows, payloadOffset, offset + Rows.getLength(rows, offset)));
+            return;
+        }
+        int endOffset = getBatchOffset(rows, offset);
+        for (int position = payloadOffset + HASHES_OFFSET; position < endOffset; position += Integer.BYTES) {
+            consumer.accept(Bytes.getInt(rows, position));
+        }
+    }
+
+    private static int getBatchOffset(byte[] rows, int offset) {
+        int payloadOffset = offset + Rows.HEADER_BYTES;
+        return payloadOffset + HASHES_OFFSET + Integer.BYTES * Bytes.getInt(rows, payloadOffset + 1);
+    }
+}

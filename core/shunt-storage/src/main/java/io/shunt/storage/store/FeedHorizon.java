@@ -1,0 +1,85 @@
+package io.shunt.storage.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.storage.retention.RetentionWindow;
+
+/**
+ * The feed time before which readers may have listed this node's decision rows. An acknowledgement of an earlier row does not
+ * count, so its coordinator writes it again with a later time, and no reader passes a confirmed row.
+ *
+ * <p>The horizon is not saved. A <em>lease</em> is: a time that no acknowledged fence exceeds. A replica that starts or joins takes its
+ * own lease and those of its peers as its horizon. See journal/decisions/decision-feed.md.
+ */
+public final class FeedHorizon {
+    /** A later horizon is left from a clock that was wrong, and would make the replicas refuse every row. */
+    public static final long MAX_LEAD_NANOS = MINUTES.toNanos(10);
+
+    private static final long LEASE_NANOS = SECONDS.toNanos(4);
+
+    private final DurableState state;
+    private final RetentionWindow window;
+    private long horizonNanos;
+
+    FeedHorizon(DurableState state, RetentionWindow window) {
+        this.state = state;
+        this.window = window;
+    }
+
+    public long getNanos() {
+        horizonNanos = Math.max(horizonNanos, state.restoredFeedLeaseNanos);
+        if (Math.max(horizonNanos, state.feedLeaseNanos) > getPresentNanos() + MAX_LEAD_NANOS) {
+            horizonNanos = 0;
+            state.restoredFeedLeaseNanos = 0;
+            state.savedFeedLeaseNanos = 0;
+            state.feedLeaseNanos = 0;
+            state.markDirty();
+        }
+        return horizonNanos;
+    }
+
+    public long getLeaseNanos() {
+        return state.feedLeaseNanos;
+    }
+
+    /** Raises the horizon for a read, and returns false if {@code feedNanos} is too far ahead of this node's clock. */
+    public boolean tryRaise(long feedNanos) {
+        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS / 2) {
+            return false;
+        }
+        horizonNanos = Math.max(getNanos(), feedNanos);
+        return true;
+    }
+
+    /** Raises the horizon, and returns whether a saved lease covers {@code feedNanos}. Otherwise the writer repeats the fence. */
+    public boolean tryFence(long feedNanos) {
+        if (!tryRaise(feedNanos)) {
+            return false;
+        }
+        if (feedNanos > state.feedLeaseNanos - LEASE_NANOS / 4) {
+            raiseLease(feedNanos + LEASE_NANOS);
+        }
+        return feedNanos <= state.savedFeedLeaseNanos;
+    }
+
+    /** Takes the lease of a peer, which may have acknowledged fences that this node has missed or forgotten. */
+    public void adoptLease(long leaseNanos) {
+        if (leaseNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
+            horizonNanos = Math.max(getNanos(), leaseNanos);
+            raiseLease(leaseNanos);
+        }
+    }
+
+    private void raiseLease(long leaseNanos) {
+        if (leaseNanos > state.feedLeaseNanos) {
+            state.feedLeaseNanos = leaseNanos;
+            state.markDirty();
+        }
+    }
+
+    private long getPresentNanos() {
+        return window.getRange().getToNanos() - MILLISECONDS.toNanos(RetentionWindow.MAX_FUTURE_MILLIS);
+    }
+}

@@ -1,0 +1,121 @@
+package io.shunt.storage.store;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.protocol.wire.FeedQuery;
+import io.shunt.protocol.wire.HistoryPage;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.row.Rows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the earliest decision rows of a {@link FeedQuery}, in whatever order the log has them. */
+final class FeedRead implements HistoryReader.Read {
+    /** Bounds the extents that one page sorts. */
+    private static final int MAX_ROW_COUNT = 4_096;
+
+    private static final int MAX_SECOND_COUNT = 4_096;
+
+    private record Candidate(Segment segment, Extent extent) {}
+
+    private final int groupId;
+    private final FeedQuery query;
+    private final List<HistoryPage.Row> rows = new ArrayList<>();
+    private long toNanos;
+    private long readBytes;
+    private boolean isPlanned;
+
+    FeedRead(int groupId, FeedQuery query, NavigableMap<Long, Bucket> buckets) {
+        this.groupId = groupId;
+        this.query = query;
+        toNanos = query.getToNanos();
+        long rowCount = 0;
+        int secondCount = 0;
+        for (Map.Entry<Long, Bucket> entry :
+                buckets.tailMap(Rows.toEpochSecond(query.getFromNanos())).entrySet()) {
+            if (rowCount >= MAX_ROW_COUNT || secondCount++ == MAX_SECOND_COUNT) {
+                toNanos = Math.min(toNanos, SECONDS.toNanos(entry.getKey()));
+                break;
+            }
+            rowCount += entry.getValue().decisionRowCount;
+        }
+    }
+
+    @Override
+    public HistoryReader.@Nullable Step planStep(NavigableMap<Integer, Segment> segmentById) {
+        if (isPlanned) {
+            return null;
+        }
+        isPlanned = true;
+        List<Candidate> candidates = new ArrayList<>();
+        for (Segment segment : segmentById.values()) {
+            if (segment.maxEpochSecond >= Rows.toEpochSecond(query.getFromNanos())
+                    && segment.minEpochSecond <= Rows.toEpochSecond(toNanos)) {
+                addCandidates(segment, segment.extents.getExtents(), candidates);
+            }
+        }
+        return candidates.isEmpty() ? null : blocks -> readCandidates(candidates, blocks);
+    }
+
+    private void addCandidates(Segment segment, List<Extent> extents, List<Candidate> candidates) {
+        for (Extent extent : extents) {
+            if (extent.groupId == groupId
+                    && extent.hasDecisions()
+                    && extent.maxNanos >= query.getFromNanos()
+                    && extent.minNanos < toNanos) {
+                candidates.add(new Candidate(segment, extent.copy()));
+            }
+        }
+    }
+
+    /** No unread row precedes the start of the next extent, so the page can end there. */
+    private void readCandidates(List<Candidate> candidates, BlockReader blocks) throws IOException {
+        candidates.sort(Comparator.comparingLong(candidate -> candidate.extent().minNanos));
+        for (Candidate candidate : candidates) {
+            Extent extent = candidate.extent();
+            if (readBytes >= query.getMaxBytes() && extent.minNanos > query.getFromNanos()) {
+                toNanos = extent.minNanos;
+                return;
+            }
+            blocks.readRows(candidate.segment(), extent.startOffset, extent.endOffset, this::addRow);
+        }
+    }
+
+    private void addRow(byte[] data, int offset) {
+        long feedNanos = Rows.getEpochNanos(data, offset);
+        if (DecisionRows.isScan(data, offset)
+                || Rows.getGroupId(data, offset) != groupId
+                || feedNanos < query.getFromNanos()
+                || feedNanos >= toNanos) {
+            return;
+        }
+        // Rows that a filter omits count for less, so that its pages cover more time, but are still bounded.
+        readBytes += Rows.getLength(data, offset) / 16;
+        if (DecisionRows.isInPartition(data, offset, query.getFilter())) {
+            ByteString batch = DecisionBatches.selectVerdicts(
+                    DecisionRows.getBatch(data, offset), query.getFilter().getVerdictsList());
+            if (!batch.isEmpty()) {
+                readBytes += batch.size();
+                rows.add(HistoryPage.Row.newBuilder()
+                        .setFeedNanos(feedNanos)
+                        .setKeyHigh(Rows.getKeyHigh(data, offset))
+                        .setBatch(UnsafeByteOperations.unsafeWrap(batch.toByteArray()))
+                        .build());
+            }
+        }
+    }
+
+    @Override
+    public HistoryPage.Builder createPage() {
+        rows.removeIf(row -> row.getFeedNanos() >= toNanos);
+        return HistoryPage.newBuilder().addAllRows(rows).setToNanos(toNanos);
+    }
+}

@@ -1,0 +1,136 @@
+package io.shunt.storage.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.protocol.wire.HistoryPage;
+import io.shunt.protocol.wire.ParcelQuery;
+import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.row.ParcelHash;
+import io.shunt.storage.row.Rows;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the scans and records of one parcel, and all gaps. It keeps the earliest of them that fit into a page. */
+final class ParcelRead implements HistoryReader.Read {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+    /** A lookup continues by time, so the findings of one time are kept together up to this size. */
+    private static final int MAX_SINGLE_TIME_BYTES = 8 << 20;
+
+    private final int groupId;
+    private final ParcelQuery query;
+    private final int parcelHash;
+    private final long retainedFromNanos;
+    private final long fromNanos;
+    private final NavigableMap<Long, HistoryPage.Builder> findingsByNanos = new TreeMap<>();
+    private final Map<Long, Integer> bytesByNanos = new HashMap<>();
+    private long findingBytes;
+    private long toNanos = Long.MAX_VALUE;
+    private int lastSegmentId;
+    private int endSegmentId = -1;
+    private boolean hasHash;
+
+    ParcelRead(int groupId, ParcelQuery query, long retainedFromNanos) {
+        this.groupId = groupId;
+        this.query = query;
+        this.parcelHash = ParcelHash.hashParcel(query.getParcel());
+        this.retainedFromNanos = retainedFromNanos;
+        this.fromNanos = query.hasFrom() ? Rows.toEpochNanos(ScanCodec.decodeTime(query.getFrom())) : Long.MIN_VALUE;
+    }
+
+    @Override
+    public HistoryReader.@Nullable Step planStep(NavigableMap<Integer, Segment> segmentById) {
+        if (endSegmentId < 0) {
+            endSegmentId = segmentById.isEmpty() ? 0 : segmentById.lastKey();
+        }
+        for (Segment segment : segmentById.tailMap(lastSegmentId, false).values()) {
+            if (lastSegmentId >= endSegmentId) {
+                break;
+            }
+            lastSegmentId = segment.id;
+            if (segment.groupIds.contains(groupId)
+                    && (segment.hasDecisionGaps || segment.parcels.mayContain(parcelHash))) {
+                int length = segment.length;
+                return blocks -> blocks.readRows(segment, 0, length, this::addRow);
+            }
+        }
+        return null;
+    }
+
+    private void checkHash(int hash) {
+        hasHash |= hash == parcelHash || hash == DecisionRows.GAP_HASH;
+    }
+
+    private void addRow(byte[] rows, int offset) {
+        long epochNanos = Rows.getEpochNanos(rows, offset);
+        if (Rows.getGroupId(rows, offset) != groupId || epochNanos < retainedFromNanos) {
+            return;
+        }
+        hasHash = false;
+        DecisionRows.visitParcelHashes(rows, offset, this::checkHash);
+        if (hasHash && !DecisionRows.isScan(rows, offset)) {
+            addBatch(DecisionBatches.selectParcel(
+                    DecisionBatches.parse(DecisionRows.getBatch(rows, offset)), query.getParcel()));
+        } else if (hasHash && query.getIncludesScans()) {
+            ByteString scan = ByteString.copyFrom(
+                    rows, offset + Rows.HEADER_BYTES, Rows.getLength(rows, offset) - Rows.HEADER_BYTES);
+            if (DecisionBatches.hasParcel(scan, query.getParcel()) && epochNanos >= fromNanos) {
+                addFinding(epochNanos, scan.size(), findings -> findings.addScans(scan));
+            }
+        }
+    }
+
+    private void addBatch(DecisionBatch batch) {
+        DecisionBatch origin = batch.toBuilder().clearQueries().clearGaps().build();
+        for (QueryDecisions decisions : batch.getQueriesList()) {
+            long atNanos = MILLISECONDS.toNanos(decisions.getAtMillis());
+            if (atNanos >= fromNanos) {
+                addRecords(atNanos, origin.toBuilder().addQueries(decisions));
+            }
+        }
+        for (DecisionGap gap : batch.getGapsList()) {
+            long endNanos = Rows.toEpochNanos(ScanCodec.decodeTime(gap.getTo()));
+            if (endNanos >= fromNanos) {
+                addRecords(endNanos, origin.toBuilder().addGaps(gap));
+            }
+        }
+    }
+
+    private void addRecords(long epochNanos, DecisionBatch.Builder records) {
+        ByteString batch = records.build().toByteString();
+        addFinding(
+                epochNanos,
+                batch.size(),
+                findings -> findings.addRows(HistoryPage.Row.newBuilder().setBatch(batch)));
+    }
+
+    private void addFinding(long epochNanos, int byteCount, Consumer<HistoryPage.Builder> addTo) {
+        if (epochNanos >= toNanos) {
+            return;
+        }
+        addTo.accept(findingsByNanos.computeIfAbsent(epochNanos, _ -> HistoryPage.newBuilder()));
+        bytesByNanos.merge(epochNanos, byteCount, Integer::sum);
+        findingBytes += byteCount;
+        while (findingBytes > (findingsByNanos.size() > 1 ? MAX_PAGE_BYTES : MAX_SINGLE_TIME_BYTES)) {
+            toNanos = findingsByNanos.pollLastEntry().getKey();
+            findingBytes -= requireNonNull(bytesByNanos.remove(toNanos));
+        }
+    }
+
+    @Override
+    public HistoryPage.Builder createPage() {
+        HistoryPage.Builder page = HistoryPage.newBuilder();
+        findingsByNanos.values().forEach(findings -> page.mergeFrom(findings.build()));
+        return page.setToNanos(toNanos);
+    }
+}
