@@ -68,7 +68,8 @@ class RowSetTest {
                 "intake-0",
                 Instant.EPOCH.plusNanos(epochNanos),
                 new RowKey(random.nextLong(), random.nextLong()),
-                ByteString.copyFrom(new byte[payloadBytes]));
+                // The first byte of every encoded scan.
+                ByteString.copyFromUtf8("\n".repeat(payloadBytes)));
     }
 
     private static byte[] readPages(RowSet set, long fromNanos, long toNanos) {
