@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable list that converts each row when it is read, so that a large result does not stall the event loop. */
 final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, EncodedRows {
@@ -74,13 +75,17 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
     }
 
     private Map<String, Integer> decodeScores(RowVerdict row) {
-        if (scorerNames.size() == 1) {
+        if (scorerNames.size() == 1 && row.getScoresCount() == 1) {
             return Map.of(scorerNames.getFirst(), row.getScores(0));
         }
-        Map<String, Integer> scores = new LinkedHashMap<>();
+        List<@Nullable Integer> scores = RowVerdictCodec.decodeScores(row);
+        Map<String, Integer> scoreByName = new LinkedHashMap<>();
         for (int index = 0; index < scorerNames.size(); index++) {
-            scores.put(scorerNames.get(index), row.getScores(index));
+            Integer score = scores.get(index);
+            if (score != null) {
+                scoreByName.put(scorerNames.get(index), score);
+            }
         }
-        return Collections.unmodifiableMap(scores);
+        return Collections.unmodifiableMap(scoreByName);
     }
 }

@@ -264,7 +264,16 @@ public final class TopologyChanges {
                 "scorers=%s may differ from the active %s only by names that are added or removed at the end",
                 names,
                 activeNames);
-        topology.setScorerDigest(request.getDigest()).clearScorerNames().addAllScorerNames(names);
+        check(
+                names.containsAll(request.getOnDemandNamesList()),
+                "on_demand_names=%s, expected some of scorers=%s",
+                request.getOnDemandNamesList(),
+                names);
+        topology.setScorerDigest(request.getDigest())
+                .clearScorerNames()
+                .addAllScorerNames(names)
+                .clearOnDemandScorerNames()
+                .addAllOnDemandScorerNames(request.getOnDemandNamesList());
     }
 
     private void raiseClusterVersion(int version) {

@@ -130,6 +130,7 @@ class AdmissionTest {
                 .setRowJoinWorkNanos(400_000)
                 .setTimeoutNanos(Long.MAX_VALUE / 2)
                 .setTimeLimitNanos(Long.MAX_VALUE / 2);
+        task.addShippedScorerIndexes(0);
         createScans(25).forEach(scan -> task.addPayloads(scan.payload()).addScores(0));
         // Each worker gets 3 s of work that is due at once.
         other.getLoop()

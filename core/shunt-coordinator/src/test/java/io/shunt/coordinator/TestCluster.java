@@ -15,6 +15,8 @@ import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.codec.EncodedScan;
@@ -226,6 +228,11 @@ final class TestCluster {
                 @Override
                 public int countBlockingRules(List<String> ruleIds) {
                     return index.countBlockingRules(ruleIds);
+                }
+
+                @Override
+                public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers) {
+                    return index.findDemand(scan, onDemandScorers);
                 }
             };
         }

@@ -19,6 +19,9 @@ public interface RowMatcher extends RuleMatcher {
     /** Returns how many of the rules with these distinct ids block. */
     int countBlockingRules(List<String> ruleIds);
 
+    /** Returns which of {@code onDemandScorers} the verdict of {@code scan} depends on. */
+    ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers);
+
     @Override
     default Match match(Scan scan, int[] scores) {
         return match(ScanCodec.locateFields(ScanCodec.encode(scan)), scores);

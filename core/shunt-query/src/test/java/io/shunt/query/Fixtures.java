@@ -1,6 +1,7 @@
 package io.shunt.query;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -24,7 +25,7 @@ public final class Fixtures {
     public static final long SCORE_NANOS = 200_000;
     public static final long JOIN_NANOS = 400_000;
     public static final Snapshot SNAPSHOT =
-            new Snapshot(7, ByteString.copyFromUtf8("hash"), 4, 42, List.of("risk", "fraud"));
+            new Snapshot(7, ByteString.copyFromUtf8("hash"), 4, 42, List.of("risk", "fraud"), ScorerSet.NONE);
 
     private Fixtures() {}
 

@@ -4,6 +4,8 @@ import io.shunt.api.Action;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.RuleForm;
@@ -41,9 +43,16 @@ public final class DeltaIndex {
         }
     }
 
-    /** A match, and how many of its rules block. */
-    public record CountedMatch(RuleMatcher.Match match, int blockingRuleCount) {
-        /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. */
+    /** A match, how many of its rules block, and the {@code on_demand} scores on which it depends. */
+    public record CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand) {
+        public CountedMatch(RuleMatcher.Match match, int blockingRuleCount) {
+            this(match, blockingRuleCount, ScorerDemand.NONE);
+        }
+
+        public CountedMatch withDemand(ScorerDemand newDemand) {
+            return new CountedMatch(match, blockingRuleCount, newDemand);
+        }
+        /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. It keeps the demand. */
         public CountedMatch translate(List<Form> matchingForms, long fromVersion, long toVersion) {
             Set<String> ruleIds = new TreeSet<>(match.ruleIds());
             int blockingCount = blockingRuleCount;
@@ -65,7 +74,8 @@ public final class DeltaIndex {
             }
             return new CountedMatch(
                     new RuleMatcher.Match(getVerdict(ruleIds.size(), blockingCount), List.copyOf(ruleIds)),
-                    blockingCount);
+                    blockingCount,
+                    demand);
         }
 
         /**
@@ -174,6 +184,29 @@ public final class DeltaIndex {
             }
         }
         return matchingForms;
+    }
+
+    /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */
+    public ScorerSet findNeededScorers(ScanFields scan, ScorerSet onDemandScorers) {
+        ScorerSet scorers = ScorerSet.NONE;
+        for (RuleIndex index : indexes) {
+            scorers = scorers.plus(index.findDemand(scan, onDemandScorers).scorers());
+        }
+        return scorers;
+    }
+
+    /** Returns the demand under {@code toVersion} of a scan that has {@code demand} under {@code fromVersion}. */
+    public ScorerDemand translateDemand(
+            ScorerDemand demand, ScanFields scan, ScorerSet onDemandScorers, long fromVersion, long toVersion) {
+        ScorerDemand newDemand = demand;
+        for (RuleIndex index : indexes) {
+            for (RuleIndex.ScoreTest test : index.findScoreTests(scan, onDemandScorers)) {
+                Form form = forms.get(Integer.parseInt(test.ruleId()));
+                int change = (form.isIn(toVersion) ? 1 : 0) - (form.isIn(fromVersion) ? 1 : 0);
+                newDemand = newDemand.addRules(test.scorerIndex(), change);
+            }
+        }
+        return newDemand;
     }
 
     /** Returns the number of forms that exactly one of the two versions has. */

@@ -5,8 +5,11 @@ import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -187,6 +190,46 @@ public final class RuleIndex implements RowMatcher {
             count += segment.rules.isBlocking(segment.findOrdinal(id, hash)) ? 1 : 0;
         }
         return count;
+    }
+
+    @Override
+    public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers) {
+        ScorerDemand demand = ScorerDemand.NONE;
+        for (ScoreTest test : findScoreTests(scan, onDemandScorers)) {
+            demand = demand.addRules(test.scorerIndex(), 1);
+        }
+        return demand;
+    }
+
+    /** An enforcing rule that matches a scan if one score is high enough. */
+    record ScoreTest(String ruleId, int scorerIndex) {}
+
+    List<ScoreTest> findScoreTests(ScanFields scan, ScorerSet scorers) {
+        if (scorers.isEmpty()) {
+            return List.of();
+        }
+        int[] maxScores = new int[scorerNames.size()];
+        Arrays.setAll(maxScores, index -> scorers.contains(index) ? Integer.MAX_VALUE : Integer.MIN_VALUE);
+        ScanFeatures features = loadFeatures(scan, maxScores);
+        List<ScoreTest> tests = new ArrayList<>(0);
+        addScoreTests(base, deletedBaseOrdinals, features, scorers, tests);
+        addScoreTests(delta, NO_ORDINALS, features, scorers, tests);
+        return tests;
+    }
+
+    private static void addScoreTests(
+            Segment segment, BitSet deletedOrdinals, ScanFeatures scan, ScorerSet scorers, List<ScoreTest> tests) {
+        IntList ordinals = segment.findCandidates(scan);
+        for (int index = 0; index < ordinals.size(); index++) {
+            int ordinal = ordinals.get(index);
+            Bounds bounds = segment.rules.findBounds(ordinal);
+            if (bounds != null
+                    && scorers.contains(bounds.scorerIndex())
+                    && !deletedOrdinals.get(ordinal)
+                    && segment.rules.matches(ordinal, scan)) {
+                tests.add(new ScoreTest(segment.rules.getId(ordinal), bounds.scorerIndex()));
+            }
+        }
     }
 
     /** Returns whether a rule of the base segment matches, deleted or not. It stops at the first. */

@@ -2,6 +2,7 @@ package io.shunt.worker;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
@@ -25,7 +26,13 @@ final class ActiveTask {
     final long dueNanos;
     final long deadlineNanos;
     final long sequence;
+    final ScorerSet onDemandScorers;
+    /** The scorers whose scores are shipped, or computed by this task. */
+    final ScorerSet knownScorers;
+
     final TaskOutput.Builder output = TaskOutput.newBuilder();
+    /** The number of the scorers of the digest, if the task joins. */
+    private final int scorerCount;
     /** The rows that the task processes. Scoring that reaches the time limit shortens the list. */
     List<ByteString> payloads;
     /** The heap that the request and its page hold. */
@@ -52,6 +59,10 @@ final class ActiveTask {
         this.deadlineNanos = arrivalNanos - delayNanos + request.getTimeoutNanos();
         this.sequence = sequence;
         this.payloads = request.getPayloadsList();
+        onDemandScorers = new ScorerSet(request.getOnDemandScorerIndexesList());
+        knownScorers = new ScorerSet(request.getShippedScorerIndexesList())
+                .plus(new ScorerSet(request.getScorerIndexesList()));
+        scorerCount = knownScorers.plus(onDemandScorers).size();
     }
 
     static int compareDueTimes(ActiveTask left, ActiveTask right) {
@@ -72,13 +83,14 @@ final class ActiveTask {
                 || (joinNanos > request.getTimeLimitNanos() && 4 * getUnjoinedRowCount() > output.getJoinedRowCount());
     }
 
-    /** Returns the shipped and the computed scores of a row, or null if it could not be scored. */
+    /** Returns the shipped and the computed scores of a row by scorer index, or null if it could not be scored. */
     int @Nullable [] findScores(int rowIndex) {
-        int shippedCount = request.getScoresCount() / request.getPayloadsCount();
-        int[] rowScores = new int[shippedCount + request.getScorerIndexesCount()];
-        for (int index = 0; index < shippedCount; index++) {
-            rowScores[index] = request.getScores(rowIndex * shippedCount + index);
+        int shippedCount = request.getShippedScorerIndexesCount();
+        int[] rowScores = new int[scorerCount];
+        for (int position = 0; position < shippedCount; position++) {
+            rowScores[request.getShippedScorerIndexes(position)] =
+                    request.getScores(rowIndex * shippedCount + position);
         }
-        return scores == null || scores.copyScores(rowIndex, rowScores, shippedCount) ? rowScores : null;
+        return scores == null || scores.copyScores(rowIndex, rowScores) ? rowScores : null;
     }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;
@@ -86,23 +88,33 @@ final class JoinSlice implements Runnable {
             return 0;
         }
         ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
-        RuleMatcher.Match match = requireNonNull(task.matcher)
-                .tryMatch(scan, scores, task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT);
+        RowMatcher matcher = requireNonNull(task.matcher);
+        ScorerDemand demand = matcher.findDemand(scan, task.onDemandScorers);
+        // A row that lacks a score returns only its demand, and is joined again with that score.
+        RuleMatcher.Match match = task.knownScorers.containsAll(demand.scorers())
+                ? matcher.tryMatch(
+                        scan,
+                        demand.maskScores(scores, task.onDemandScorers),
+                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT)
+                : RuleMatcher.Match.CLEAR;
         if (match == null) {
             task.hasLargeRow = true;
             isStopped = true;
             return 0;
         }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        if (match.verdict() != Verdict.CLEAR) {
+        if (match.verdict() != Verdict.CLEAR || !demand.scorers().isEmpty()) {
             TaskOutput.Match encodedMatch = TaskOutput.Match.newBuilder()
                     .setBlocked(match.verdict() == Verdict.BLOCK)
                     .setBlockingRuleCount(
-                            match.verdict() == Verdict.BLOCK ? task.matcher.countBlockingRules(match.ruleIds()) : 0)
+                            match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0)
                     .addAllRuleIds(match.ruleIds())
                     .build();
-            task.output.addMatches(
-                    TaskOutput.RowMatch.newBuilder().setRowIndex(rowIndex).setMatch(encodedMatch.toByteString()));
+            task.output.addMatches(TaskOutput.RowMatch.newBuilder()
+                    .setRowIndex(rowIndex)
+                    .setMatch(encodedMatch.toByteString())
+                    .addAllNeededScorerIndexes(demand.scorers().indexes())
+                    .addAllNeedingRuleCounts(demand.ruleCounts()));
         }
         return match.ruleIds().size();
     }

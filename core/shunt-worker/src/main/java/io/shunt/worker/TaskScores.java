@@ -23,7 +23,7 @@ final class TaskScores implements ScoreListener {
     // The outcomes. The scores are row by row, and 0 for a row that has failed.
     private final BitSet rowsWithOutcome = new BitSet();
     private final int[] scores;
-    private final long[] rowCpuNanos;
+    private final long[] scoreCpuNanos;
     private final @Nullable ScoreFailure[] failures;
 
     private Cancellable job = () -> {};
@@ -45,7 +45,7 @@ final class TaskScores implements ScoreListener {
         rowCount = task.payloads.size();
         scorerCount = task.request.getScorerIndexesCount();
         scores = new int[rowCount * scorerCount];
-        rowCpuNanos = new long[rowCount];
+        scoreCpuNanos = new long[scores.length];
         failures = new ScoreFailure[rowCount];
     }
 
@@ -76,7 +76,7 @@ final class TaskScores implements ScoreListener {
                 Math.min(task.request.getTimeLimitNanos(), task.deadlineNanos - loop.nanoTime()), this::checkTimeLimit);
     }
 
-    /** A page must not wait. Shipped rows that only wait in the queue stay, since they would wait elsewhere too. */
+    /** Ends a read at its time limit. A task with shipped rows continues if its remaining work fits into another such period. */
     private void checkTimeLimit() {
         if (loop.nanoTime() >= task.deadlineNanos) {
             end();
@@ -94,8 +94,10 @@ final class TaskScores implements ScoreListener {
     }
 
     @Override
-    public void onScores(int rowIndex, int[] rowScores, long cpuNanos) {
-        spentCpuNanos += cpuNanos;
+    public void onScores(int rowIndex, int[] rowScores, long[] cpuNanos) {
+        for (long scorerCpuNanos : cpuNanos) {
+            spentCpuNanos += scorerCpuNanos;
+        }
         estimator.recordScoredRow(task.request.getRowScoreWorkNanos());
         setOutcome(rowIndex, rowScores, cpuNanos, null);
     }
@@ -103,14 +105,14 @@ final class TaskScores implements ScoreListener {
     @Override
     public void onFailure(int rowIndex, ScoreFailure failure) {
         overdueRowCount += failure.getCause() == ScoreFailure.Cause.OVERDUE ? 1 : 0;
-        setOutcome(rowIndex, new int[scorerCount], 0, failure);
+        setOutcome(rowIndex, new int[scorerCount], new long[scorerCount], failure);
     }
 
-    private void setOutcome(int rowIndex, int[] rowScores, long cpuNanos, @Nullable ScoreFailure failure) {
+    private void setOutcome(int rowIndex, int[] rowScores, long[] cpuNanos, @Nullable ScoreFailure failure) {
         if (!ended) {
             rowsWithOutcome.set(rowIndex);
             System.arraycopy(rowScores, 0, scores, rowIndex * scorerCount, scorerCount);
-            rowCpuNanos[rowIndex] = cpuNanos;
+            System.arraycopy(cpuNanos, 0, scoreCpuNanos, rowIndex * scorerCount, scorerCount);
             failures[rowIndex] = failure;
         }
     }
@@ -131,8 +133,8 @@ final class TaskScores implements ScoreListener {
         for (int rowIndex = 0; rowIndex < settledCount; rowIndex++) {
             for (int scorerIndex = 0; scorerIndex < scorerCount; scorerIndex++) {
                 output.addScores(scores[rowIndex * scorerCount + scorerIndex]);
+                output.addScoreCpuNanos(scoreCpuNanos[rowIndex * scorerCount + scorerIndex]);
             }
-            output.addScoreCpuNanos(rowCpuNanos[rowIndex]);
             ScoreFailure failure = failures[rowIndex];
             if (failure != null) {
                 output.addScoreFailures(
@@ -152,9 +154,11 @@ final class TaskScores implements ScoreListener {
         }
     }
 
-    /** Copies a row's scores to {@code target} from {@code offset}, and returns whether it has any. */
-    boolean copyScores(int rowIndex, int[] target, int offset) {
-        System.arraycopy(scores, rowIndex * scorerCount, target, offset, scorerCount);
+    /** Copies a row's scores to their scorers' indexes in {@code target}, and returns whether it has any. */
+    boolean copyScores(int rowIndex, int[] target) {
+        for (int position = 0; position < scorerCount; position++) {
+            target[task.request.getScorerIndexes(position)] = scores[rowIndex * scorerCount + position];
+        }
         return failures[rowIndex] == null;
     }
 }

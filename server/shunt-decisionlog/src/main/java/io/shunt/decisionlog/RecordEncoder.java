@@ -18,7 +18,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -77,8 +76,6 @@ final class RecordEncoder {
     private DecisionId firstId = new DecisionId(0, 0);
     private long atMillis;
     private int recordCount;
-    private List<String> scorerNames = List.of();
-    private List<byte[]> encodedScorerNames = List.of();
 
     /** Returns a record that is not a decision, as one line. */
     static byte[] encodeEvent(String type, long atMillis, Consumer<JsonGenerator> fieldWriter) {
@@ -115,16 +112,14 @@ final class RecordEncoder {
         for (int index = 0; index < ruleIds.size(); index++) {
             output.appendBytes(encode((index == 0 ? "" : ",") + quote(ruleIds.get(index))));
         }
-        if (!scorerNames.equals(query.snapshot().scorerNames())) {
-            scorerNames = query.snapshot().scorerNames();
-            encodedScorerNames = IntStream.range(0, scorerNames.size())
-                    .mapToObj(index -> encodeName(index, scorerNames.get(index)))
-                    .toList();
-        }
+        List<String> scorerNames = query.snapshot().scorerNames();
         output.appendBytes(SCORES);
-        for (int index = 0; index < scorerNames.size(); index++) {
-            output.appendBytes(encodedScorerNames.get(index));
-            output.appendNumber(decision.scores().get(index));
+        for (int index = 0, scoreCount = 0; index < scorerNames.size(); index++) {
+            Integer score = decision.scores().get(index);
+            if (score != null) {
+                output.appendBytes(encodeName(scoreCount++, scorerNames.get(index)));
+                output.appendNumber(score);
+            }
         }
         output.appendBytes(SCORER_DIGEST);
         output.appendHex(query.snapshot().scorerDigest());

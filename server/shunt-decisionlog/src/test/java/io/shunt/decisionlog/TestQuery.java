@@ -3,6 +3,7 @@ package io.shunt.decisionlog;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.plan.Snapshot;
@@ -41,7 +42,7 @@ record TestQuery(boolean isSweep, Scan scan, Match match, int rowCount) {
         return new Decisions(
                 255,
                 isSweep ? Decisions.QueryType.SWEEP : Decisions.QueryType.SCREEN,
-                new Snapshot(8, ByteString.EMPTY, MATCHING_VERSION, 0xab, List.of("risk")),
+                new Snapshot(8, ByteString.EMPTY, MATCHING_VERSION, 0xab, List.of("risk"), ScorerSet.NONE),
                 rowCount,
                 rowCount * ROW_BYTES,
                 Collections.nCopies(rowCount, decision));

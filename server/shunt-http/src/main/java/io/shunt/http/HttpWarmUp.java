@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.EncodedScan;
@@ -94,7 +95,13 @@ public final class HttpWarmUp {
                     Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
             var match = new RuleMatcher.Match(Verdict.INSPECT, List.of("ivory"));
             return new RowVerdictCodec()
-                    .encode(scan.key(), scan.payload(), new int[] {412}, match, /* includesScan= */ false);
+                    .encode(
+                            scan.key(),
+                            scan.payload(),
+                            new int[] {412},
+                            ScorerSet.NONE,
+                            match,
+                            /* includesScan= */ false);
         }
 
         @Override

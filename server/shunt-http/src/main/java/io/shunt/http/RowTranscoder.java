@@ -10,8 +10,8 @@ import io.shunt.json.JsonOutput;
 import io.shunt.protocol.wire.RowVerdict;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Converts a result row from its wire form to the bytes that {@link io.shunt.json.ResultJson#writeRow} would write, without
@@ -32,6 +32,7 @@ final class RowTranscoder {
     private static final byte[] END = encode("}}");
 
     private final List<byte[]> scorePrefixes;
+    private final BitSet omittedScorers = new BitSet();
     private final byte[] row = new byte[MAX_ROW_BYTES + Long.BYTES];
     private final JsonBuffer json = new JsonBuffer();
     private CodedInputStream input = CodedInputStream.newInstance(row, 0, 0);
@@ -39,9 +40,8 @@ final class RowTranscoder {
     private int tag;
 
     RowTranscoder(List<String> scorerNames) {
-        scorePrefixes = IntStream.range(0, scorerNames.size())
-                .mapToObj(index -> encode((index == 0 ? "" : ",")
-                        + JsonOutput.format(generator -> generator.writeString(scorerNames.get(index))) + ":"))
+        scorePrefixes = scorerNames.stream()
+                .map(name -> encode(JsonOutput.format(generator -> generator.writeString(name)) + ":"))
                 .toList();
     }
 
@@ -113,11 +113,20 @@ final class RowTranscoder {
 
     private boolean copyScores() throws IOException {
         json.appendBytes(SCORES);
-        for (byte[] prefix : scorePrefixes) {
+        omittedScorers.clear();
+        while (isNextField(RowVerdict.OMITTED_SCORER_INDEXES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT)) {
+            omittedScorers.set(input.readUInt32());
+            tag = input.readTag();
+        }
+        int firstIndex = omittedScorers.nextClearBit(0);
+        for (int index = firstIndex; index < scorePrefixes.size(); index = omittedScorers.nextClearBit(index + 1)) {
             if (!isNextField(RowVerdict.SCORES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT)) {
                 return false;
             }
-            json.appendBytes(prefix);
+            if (index > firstIndex) {
+                json.appendBytes(COMMA);
+            }
+            json.appendBytes(scorePrefixes.get(index));
             json.appendNumber(input.readSInt32());
             tag = input.readTag();
         }

@@ -11,6 +11,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ResultJson;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.RowVerdictCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import java.io.ByteArrayOutputStream;
@@ -94,6 +95,7 @@ class RowTranscoderTest {
                         row.rowKey(),
                         ScanCodec.encode(scan),
                         scores,
+                        ScorerSet.NONE,
                         new RuleMatcher.Match(row.verdict(), row.ruleIds()),
                         includesScan);
     }

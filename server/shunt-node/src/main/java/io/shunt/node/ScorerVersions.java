@@ -153,8 +153,11 @@ final class ScorerVersions implements Component, ScorerSource {
         report.setScorerDigest(formatDigest(configuredDigest));
         scorersByDigest.forEach((digest, loaded) -> {
             if (digest == configuredDigest || digest != configuredVersion.digest()) {
-                report.addHeldScorers(
-                        HeldScorers.newBuilder().setDigest(formatDigest(digest)).addAllNames(loaded.listNames()));
+                report.addHeldScorers(HeldScorers.newBuilder()
+                        .setDigest(formatDigest(digest))
+                        .addAllNames(loaded.listNames())
+                        .addAllOnDemandNames(
+                                ScorerConfig.listOnDemandNames(loaded.version().scorers())));
             }
         });
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -96,23 +97,23 @@ public final class ScorersCommand {
                         "digest=%s is missing on %s; restart them with those scorers, or add --allow-partial"
                                 .formatted(digest, String.join(", ", lackingIds)));
             }
-            List<String> names = workers.stream()
+            HeldScorers scorers = workers.stream()
                     .flatMap(worker -> worker.getHeldScorersList().stream())
                     .filter(held -> held.getDigest().equals(digest))
                     .findFirst()
-                    .orElseThrow()
-                    .getNamesList();
+                    .orElseThrow();
             WireClient.of(client)
                     .callCatalog(
                             CatalogRequest.newBuilder()
                                     .setBaseEpoch(topology.getEpoch())
                                     .setActivateScorers(ActivateScorers.newBuilder()
                                             .setDigest(HexFormat.fromHexDigitsToLong(digest))
-                                            .addAllNames(names))
+                                            .addAllNames(scorers.getNamesList())
+                                            .addAllOnDemandNames(scorers.getOnDemandNamesList()))
                                     .build(),
                             TIMEOUT)
                     .join();
-            spec.commandLine().getOut().println("Scorer digest " + digest + " is active: " + String.join(", ", names));
+            spec.commandLine().getOut().println("Scorer digest " + digest + " is active: " + describeScorers(scorers));
         }
     }
 
@@ -139,6 +140,12 @@ public final class ScorersCommand {
                             .formatted(digest));
         }
         return digest;
+    }
+
+    private static String describeScorers(HeldScorers scorers) {
+        return scorers.getNamesList().stream()
+                .map(name -> scorers.getOnDemandNamesList().contains(name) ? name + " (on_demand)" : name)
+                .collect(Collectors.joining(", "));
     }
 
     private static List<NodeStatus> listRunningWorkers(FleetStatus status) {

@@ -138,7 +138,9 @@ final class RecoveredState {
             topology.setScorerChangeVersion(topology.getLineage().getVersionFloor())
                     .setScorerDigest(logTopology.getScorerDigest())
                     .clearScorerNames()
-                    .addAllScorerNames(logTopology.getScorerNamesList());
+                    .addAllScorerNames(logTopology.getScorerNamesList())
+                    .clearOnDemandScorerNames()
+                    .addAllOnDemandScorerNames(logTopology.getOnDemandScorerNamesList());
         }
         if (summary.getTopology().getLineage().getAwaitsRestore()) {
             topology.setRetentionMillis(clusterFile.getRetentionMillis());

@@ -10,11 +10,14 @@ import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.ScanRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link RowVerdict} from the bytes of its scan, without a message or a string. Not thread-safe. */
 public final class RowVerdictCodec {
@@ -27,8 +30,14 @@ public final class RowVerdictCodec {
     private final ScanParser parser = new ScanParser();
     private final byte[] scratch = new byte[4 << 10];
 
+    /** {@code scores} has an item for every scorer, and those of {@code omittedScorers} are ignored. */
     public ByteString encode(
-            RowKey key, ByteString payload, int[] scores, RuleMatcher.Match match, boolean includesScan) {
+            RowKey key,
+            ByteString payload,
+            int[] scores,
+            ScorerSet omittedScorers,
+            RuleMatcher.Match match,
+            boolean includesScan) {
         List<String> ruleIds = match.ruleIds();
         int maxSize = MAX_FIXED_BYTES + 2 * payload.size() + MAX_FIELD_OVERHEAD_BYTES * scores.length;
         for (int index = 0; index < ruleIds.size(); index++) {
@@ -50,8 +59,13 @@ public final class RowVerdictCodec {
             for (int index = 0; index < ruleIds.size(); index++) {
                 output.writeString(RowVerdict.RULE_IDS_FIELD_NUMBER, ruleIds.get(index));
             }
-            for (int score : scores) {
-                output.writeSInt32(RowVerdict.SCORES_FIELD_NUMBER, score);
+            for (int position = 0; position < omittedScorers.size(); position++) {
+                output.writeUInt32(RowVerdict.OMITTED_SCORER_INDEXES_FIELD_NUMBER, omittedScorers.get(position));
+            }
+            for (int index = 0; index < scores.length; index++) {
+                if (!omittedScorers.contains(index)) {
+                    output.writeSInt32(RowVerdict.SCORES_FIELD_NUMBER, scores[index]);
+                }
             }
             if (includesScan) {
                 output.writeBytes(RowVerdict.SCAN_FIELD_NUMBER, payload);
@@ -98,6 +112,13 @@ public final class RowVerdictCodec {
                 ? RuleMatcher.Match.CLEAR
                 : new RuleMatcher.Match(
                         row.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, List.copyOf(row.getRuleIdsList()));
+    }
+
+    /** Returns an item for every scorer, which is null if the row omits its score. */
+    public static List<@Nullable Integer> decodeScores(RowVerdict row) {
+        List<@Nullable Integer> scores = new ArrayList<>(row.getScoresList());
+        row.getOmittedScorerIndexesList().forEach(index -> scores.add(index, null));
+        return scores;
     }
 
     private static void copyText(ScanFields scan, int scanFieldNumber, CodedOutputStream output, int fieldNumber)

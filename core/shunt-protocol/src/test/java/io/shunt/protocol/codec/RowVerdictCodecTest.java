@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.RowVerdict;
 import java.time.Instant;
 import java.util.Collections;
@@ -23,7 +24,7 @@ class RowVerdictCodecTest {
         var match = new RuleMatcher.Match(Verdict.BLOCK, ruleIds);
 
         RowVerdict row = RowVerdictCodec.decode(new RowVerdictCodec()
-                .encode(scan.key(), scan.payload(), new int[] {Integer.MIN_VALUE, 0}, match, true));
+                .encode(scan.key(), scan.payload(), new int[] {Integer.MIN_VALUE, 5, 0}, ScorerSet.of(1), match, true));
 
         assertThat(row)
                 .isEqualTo(RowVerdict.newBuilder()
@@ -34,9 +35,11 @@ class RowVerdictCodecTest {
                         .setParcel(text)
                         .setBlocked(true)
                         .addAllRuleIds(ruleIds)
+                        .addOmittedScorerIndexes(1)
                         .addScores(Integer.MIN_VALUE)
                         .addScores(0)
                         .setScan(scan.payload())
                         .build());
+        assertThat(RowVerdictCodec.decodeScores(row)).containsExactly(Integer.MIN_VALUE, null, 0);
     }
 }

@@ -2,19 +2,28 @@ package io.shunt.query.plan;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.PartQuery;
 import java.util.List;
 
 /** The rules, matcher and scorers against which every row of one result is computed. */
 public record Snapshot(
-        long ruleVersion, ByteString contentHash, int matchingVersion, long scorerDigest, List<String> scorerNames) {
+        long ruleVersion,
+        ByteString contentHash,
+        int matchingVersion,
+        long scorerDigest,
+        List<String> scorerNames,
+        ScorerSet onDemandScorers) {
     public static Snapshot of(Pin pin) {
+        ClusterState state = pin.topology().getState();
         return new Snapshot(
                 pin.ruleVersion(),
                 pin.contentHash(),
                 pin.matchingVersion(),
                 pin.getScorerDigest(),
-                pin.topology().getState().getScorerNamesList());
+                state.getScorerNamesList(),
+                ScorerSet.ofNames(state.getOnDemandScorerNamesList(), state.getScorerNamesList()));
     }
 
     public static Snapshot of(PartQuery part) {
@@ -23,6 +32,7 @@ public record Snapshot(
                 part.getContentHash(),
                 part.getMatchingVersion(),
                 part.getScorerDigest(),
-                part.getScorerNamesList());
+                part.getScorerNamesList(),
+                new ScorerSet(part.getOnDemandScorerIndexesList()));
     }
 }

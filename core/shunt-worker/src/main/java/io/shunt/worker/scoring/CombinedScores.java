@@ -12,7 +12,7 @@ final class CombinedScores {
 
     // For each row. A stage of one scorer needs none of them.
     private final int[][] scores;
-    private final long[] rowCpuNanos;
+    private final long[][] rowCpuNanos;
     private final @Nullable ScoreFailure[] failures;
 
     /** Row by row, the scorers that have scored it. */
@@ -22,18 +22,18 @@ final class CombinedScores {
         this.scorerIndexes = scorerIndexes;
         this.listener = listener;
         scores = new int[scorerIndexes.size() == 1 ? 0 : rowCount][scorerIndexes.size()];
-        rowCpuNanos = new long[scores.length];
+        rowCpuNanos = new long[scores.length][scorerIndexes.size()];
         failures = new ScoreFailure[scores.length];
     }
 
     ScoreListener createListener(int indexInStage) {
         return new ScoreListener() {
             @Override
-            public void onScores(int rowIndex, int[] rowScores, long cpuNanos) {
+            public void onScores(int rowIndex, int[] rowScores, long[] cpuNanos) {
                 if (scores.length == 0) {
                     listener.onScores(rowIndex, rowScores, cpuNanos);
                 } else {
-                    recordScore(rowIndex, indexInStage, rowScores[0], cpuNanos);
+                    recordScore(rowIndex, indexInStage, rowScores[0], cpuNanos[0]);
                 }
             }
 
@@ -57,7 +57,7 @@ final class CombinedScores {
     private void recordScore(int rowIndex, int indexInStage, int score, long cpuNanos) {
         int offset = rowIndex * scorerIndexes.size();
         scores[rowIndex][indexInStage] = score;
-        rowCpuNanos[rowIndex] += cpuNanos;
+        rowCpuNanos[rowIndex][indexInStage] = cpuNanos;
         knownScores.set(offset + indexInStage);
         if (knownScores.nextClearBit(offset) >= offset + scorerIndexes.size()) {
             listener.onScores(rowIndex, scores[rowIndex], rowCpuNanos[rowIndex]);

@@ -153,7 +153,7 @@ final class IsolatedExecutor {
             if (failure == null && isControl) {
                 controlNanos = result.wallNanos;
             } else if (failure == null) {
-                job.listener.onScores(0, new int[] {result.getScore(0)}, result.getCpuNanos());
+                job.listener.onScores(0, new int[] {result.getScore(0)}, new long[] {result.getCpuNanos()});
             } else if (!isKilled) {
                 reportFailure(failure);
             }

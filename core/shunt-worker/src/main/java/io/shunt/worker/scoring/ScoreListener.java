@@ -8,8 +8,8 @@ import io.shunt.protocol.wire.ScoreFailure;
  * deadline or cancellation has none.
  */
 public interface ScoreListener {
-    /** {@code scores} has one item for each scorer of the stage. */
-    void onScores(int rowIndex, int[] scores, long cpuNanos);
+    /** {@code scores} and {@code cpuNanos} have one item for each scorer of the stage. */
+    void onScores(int rowIndex, int[] scores, long[] cpuNanos);
 
     void onFailure(int rowIndex, ScoreFailure failure);
 

@@ -97,7 +97,7 @@ public final class ScoreRequestServer implements Component {
         }
 
         @Override
-        public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+        public void onScores(int rowIndex, int[] scores, long[] cpuNanos) {
             sendReply(ScoreReply.newBuilder()
                     .addAllScores(Arrays.stream(scores).boxed().toList()));
         }

@@ -333,9 +333,9 @@ final class ScorerQueue {
         }
         var listener = new ScoreListener() {
             @Override
-            public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+            public void onScores(int rowIndex, int[] scores, long[] cpuNanos) {
                 call.isolatedScores = scores;
-                call.getWaitingRows().forEach(row -> reportScores(row, scores, cpuNanos));
+                call.getWaitingRows().forEach(row -> reportScores(row, scores, cpuNanos[0]));
                 call.getWaitingRows().clear();
                 replaceProcess();
                 dispatchBatches();
@@ -369,7 +369,7 @@ final class ScorerQueue {
     }
 
     private void reportScores(ScoreJob.Row row, int[] scores, long cpuNanos) {
-        row.job().listener.onScores(row.index(), scores, cpuNanos);
+        row.job().listener.onScores(row.index(), scores, new long[] {cpuNanos});
         requestFlush(row.job());
     }
 

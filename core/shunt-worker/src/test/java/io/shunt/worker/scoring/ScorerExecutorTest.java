@@ -77,7 +77,7 @@ class ScorerExecutorTest {
                 Long.MAX_VALUE,
                 new ScoreListener() {
                     @Override
-                    public void onScores(int rowIndex, int[] scores, long cpuNanos) {
+                    public void onScores(int rowIndex, int[] scores, long[] cpuNanos) {
                         outcomes.add(Arrays.toString(scores));
                     }
 

@@ -161,6 +161,7 @@ public record ClusterConfig(
                         replicaGroups.stream().map(GroupConfig::toGroup).toList()))
                 .addAllTokens(tokens.stream().map(TokenConfig::toGrant).toList())
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
+                .addAllOnDemandScorerNames(ScorerConfig.listOnDemandNames(scorers))
                 .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))
                 .setRetentionMillis(Math.round(retentionS * 1_000))
                 .setRepairAfterMillis(Math.round(repairAfterS * 1_000))

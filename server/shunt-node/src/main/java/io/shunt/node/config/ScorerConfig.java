@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings passed to the constructor of the class
  * @param maxConcurrency the most unfinished calls on one worker, in place of what the class declares
  * @param standInProcess whether a stand-in runs in child processes, as a class does
+ * @param evaluation null means {@link Evaluation#ALWAYS}
  */
 public record ScorerConfig(
         String name,
@@ -26,7 +27,15 @@ public record ScorerConfig(
         List<String> classPath,
         Map<String, String> settings,
         @Nullable Integer maxConcurrency,
-        @Nullable Boolean standInProcess) {
+        @Nullable Boolean standInProcess,
+        @Nullable Evaluation evaluation) {
+    /** For which scans a scorer runs. */
+    public enum Evaluation {
+        ALWAYS,
+        /** For those that meet the other conditions of an enforcing rule that tests it. */
+        ON_DEMAND
+    }
+
     public ScorerConfig(
             String name,
             @Nullable Double standInCostUs,
@@ -34,7 +43,7 @@ public record ScorerConfig(
             @Nullable String className,
             List<String> classPath,
             Map<String, String> settings) {
-        this(name, standInCostUs, standInWaitUs, className, classPath, settings, null, null);
+        this(name, standInCostUs, standInWaitUs, className, classPath, settings, null, null, null);
     }
 
     public ScorerConfig {
@@ -61,10 +70,11 @@ public record ScorerConfig(
         }
     }
 
-    /** Hashes the names, class names and settings. The catalog stores the result, so it never changes. */
+    /** Hashes the names, class names, settings and evaluations. The catalog stores the result, so it never changes. */
     public static long computeSettingsDigest(List<ScorerConfig> scorers) {
         String description = scorers.stream()
-                .map(scorer -> scorer.name() + "\0" + scorer.className() + "\0" + new TreeMap<>(scorer.settings()))
+                .map(scorer -> scorer.name() + "\0" + scorer.className() + "\0" + new TreeMap<>(scorer.settings())
+                        + (scorer.evaluation() == Evaluation.ON_DEMAND ? "\0on_demand" : ""))
                 .collect(Collectors.joining("\0"));
         return Sha256.hash(ByteString.copyFromUtf8(description))
                 .asReadOnlyByteBuffer()
@@ -73,13 +83,41 @@ public record ScorerConfig(
 
     public ScorerConfig withClassPath(List<String> newClassPath) {
         return new ScorerConfig(
-                name, standInCostUs, standInWaitUs, className, newClassPath, settings, maxConcurrency, standInProcess);
+                name,
+                standInCostUs,
+                standInWaitUs,
+                className,
+                newClassPath,
+                settings,
+                maxConcurrency,
+                standInProcess,
+                evaluation);
     }
 
     /** Returns this stand-in with {@code standInProcess}. */
     public ScorerConfig withChildProcess() {
         return new ScorerConfig(
-                name, standInCostUs, standInWaitUs, className, classPath, settings, maxConcurrency, true);
+                name, standInCostUs, standInWaitUs, className, classPath, settings, maxConcurrency, true, evaluation);
+    }
+
+    public ScorerConfig withEvaluation(Evaluation newEvaluation) {
+        return new ScorerConfig(
+                name,
+                standInCostUs,
+                standInWaitUs,
+                className,
+                classPath,
+                settings,
+                maxConcurrency,
+                standInProcess,
+                newEvaluation);
+    }
+
+    public static List<String> listOnDemandNames(List<ScorerConfig> scorers) {
+        return scorers.stream()
+                .filter(scorer -> scorer.evaluation() == Evaluation.ON_DEMAND)
+                .map(ScorerConfig::name)
+                .toList();
     }
 
     public boolean needsChildProcess() {

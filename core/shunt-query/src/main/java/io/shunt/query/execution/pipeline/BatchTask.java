@@ -3,6 +3,7 @@ package io.shunt.query.execution.pipeline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
@@ -86,6 +87,7 @@ public final class BatchTask extends WorkerTask {
                 .setScorersWait(scoreWaitNanos > 0)
                 .setRowScoreWorkNanos((long) (scoreWorkNanos / rowCount))
                 .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
+        task.addAllShippedScorerIndexes(ScorerSet.ofFirst(stageIndex).indexes());
         long deadlineNanos = 0;
         for (Attempt attempt : attempts) {
             deadlineNanos =

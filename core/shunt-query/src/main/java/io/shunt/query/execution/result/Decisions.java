@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.query.plan.Snapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts that a caller is about to be sent: all those of a screen, or the flagged ones of a sweep or recall. They no
@@ -20,6 +21,6 @@ public record Decisions(
         RECALL
     }
 
-    /** The verdict on one encoded scan, with its scores in the order of the snapshot's scorers. */
-    public record Decision(ByteString payload, List<Integer> scores, RuleMatcher.Match match) {}
+    /** The verdict on one encoded scan, with its scores in the order of the snapshot's scorers. An {@code on_demand} score that the scan does not need is null. */
+    public record Decision(ByteString payload, List<@Nullable Integer> scores, RuleMatcher.Match match) {}
 }

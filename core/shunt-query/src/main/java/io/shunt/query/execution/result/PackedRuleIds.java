@@ -73,11 +73,12 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
         return !isLarge(match.match())
                 ? match
                 : wrapMatch(TaskOutput.Match.newBuilder()
-                        .setBlocked(match.match().verdict() == Verdict.BLOCK)
-                        .setBlockingRuleCount(match.blockingRuleCount())
-                        .addAllRuleIds(match.match().ruleIds())
-                        .build()
-                        .toByteArray());
+                                .setBlocked(match.match().verdict() == Verdict.BLOCK)
+                                .setBlockingRuleCount(match.blockingRuleCount())
+                                .addAllRuleIds(match.match().ruleIds())
+                                .build()
+                                .toByteArray())
+                        .withDemand(match.demand());
     }
 
     static boolean isLarge(RuleMatcher.Match match) {

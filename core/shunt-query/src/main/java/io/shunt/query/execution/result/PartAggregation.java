@@ -49,7 +49,7 @@ public final class PartAggregation implements Aggregation {
             return IntStream.range(0, scans.size())
                     .mapToObj(index -> new Decisions.Decision(
                             scans.get(index),
-                            flaggedRows.get(index).getScoresList(),
+                            RowVerdictCodec.decodeScores(flaggedRows.get(index)),
                             RowVerdictCodec.decodeMatch(flaggedRows.get(index))));
         }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.PackedRuleCounts;
 import io.shunt.protocol.codec.RowVerdictCodec;
 import io.shunt.protocol.wire.ResultSummary;
@@ -192,7 +193,7 @@ public final class RowAggregation implements Aggregation {
         for (int index = 0; comparison == null && index < match.ruleIds().size(); index++) {
             rowCountByRuleId.merge(match.ruleIds().get(index), 1, Integer::sum);
         }
-        return rowCodec.encode(row.getKey(), row.payload, scores, match, operator.includesScans());
+        return rowCodec.encode(row.getKey(), row.payload, scores, ScorerSet.NONE, match, operator.includesScans());
     }
 
     @Override

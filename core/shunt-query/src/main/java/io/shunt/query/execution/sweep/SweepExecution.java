@@ -170,6 +170,7 @@ public final class SweepExecution extends QueryExecution {
                         .setMatchingVersion(snapshot.matchingVersion())
                         .setScorerDigest(snapshot.scorerDigest())
                         .addAllScorerNames(snapshot.scorerNames())
+                        .addAllOnDemandScorerIndexes(snapshot.onDemandScorers().indexes())
                         .setTopologyEpoch(router.getLayout().getTopology().getEpoch())
                         .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
                         .setCallId(query.getCallId()))

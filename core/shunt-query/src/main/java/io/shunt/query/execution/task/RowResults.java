@@ -51,7 +51,7 @@ public final class RowResults {
 
     public boolean hasCostlyRow(double estimatedRowNanos) {
         for (int index = 0; index < Math.max(output.getScoredRowCount(), output.getJoinedRowCount()); index++) {
-            long cpuNanos = (isScored(index) ? output.getScoreCpuNanos(index) : 0)
+            long cpuNanos = (isScored(index) ? getScoreCpuNanos(index) : 0)
                     + (isJoined(index) ? output.getJoinCpuNanos(index) : 0);
             if (computeCostRatio((double) cpuNanos, estimatedRowNanos) > 1) {
                 return true;
@@ -98,7 +98,11 @@ public final class RowResults {
     }
 
     public long getScoreCpuNanos(int rowIndex) {
-        return output.getScoreCpuNanos(rowIndex);
+        long cpuNanos = 0;
+        for (int position = 0; position < scorerCount; position++) {
+            cpuNanos += output.getScoreCpuNanos(rowIndex * scorerCount + position);
+        }
+        return cpuNanos;
     }
 
     public long getJoinCpuNanos(int rowIndex) {

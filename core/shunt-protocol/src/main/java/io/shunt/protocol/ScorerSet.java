@@ -1,0 +1,100 @@
+package io.shunt.protocol;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Some of a cluster's scorers. An operation returns one of its operands where it can, so the usual row allocates no set.
+ *
+ * @param indexes in the topology's scorer names, ascending
+ */
+public record ScorerSet(List<Integer> indexes) {
+    public static final ScorerSet NONE = new ScorerSet(List.of());
+
+    public ScorerSet {
+        indexes = List.copyOf(indexes);
+    }
+
+    public static ScorerSet of(int index) {
+        return new ScorerSet(List.of(index));
+    }
+
+    /** Returns the scorers with the indexes from 0 to {@code count}, exclusive. */
+    public static ScorerSet ofFirst(int count) {
+        return new ScorerSet(IntStream.range(0, count).boxed().toList());
+    }
+
+    /** Returns those of {@code allNames} that are in {@code names}. */
+    public static ScorerSet ofNames(List<String> names, List<String> allNames) {
+        return names.isEmpty() ? NONE : ofFirst(allNames.size()).filter(index -> names.contains(allNames.get(index)));
+    }
+
+    public int size() {
+        return indexes.size();
+    }
+
+    public boolean isEmpty() {
+        return indexes.isEmpty();
+    }
+
+    /** Returns the index of the scorer at {@code position} of this set. */
+    public int get(int position) {
+        return indexes.get(position);
+    }
+
+    public boolean contains(int index) {
+        return Collections.binarySearch(indexes, index) >= 0;
+    }
+
+    public boolean containsAll(ScorerSet other) {
+        return countCommon(other) == other.size();
+    }
+
+    public boolean containsAny(ScorerSet other) {
+        return countCommon(other) > 0;
+    }
+
+    private int countCommon(ScorerSet other) {
+        int count = 0;
+        for (int position = 0; position < other.size(); position++) {
+            count += contains(other.get(position)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    public ScorerSet plus(ScorerSet other) {
+        int commonCount = countCommon(other);
+        if (commonCount == other.size()) {
+            return this;
+        }
+        if (commonCount == size()) {
+            return other;
+        }
+        var union = new TreeSet<>(indexes);
+        union.addAll(other.indexes);
+        return new ScorerSet(List.copyOf(union));
+    }
+
+    public ScorerSet minus(ScorerSet other) {
+        int commonCount = countCommon(other);
+        if (commonCount == 0) {
+            return this;
+        }
+        return commonCount == size() ? NONE : filter(index -> !other.contains(index));
+    }
+
+    public ScorerSet intersect(ScorerSet other) {
+        return minus(minus(other));
+    }
+
+    public ScorerSet filter(IntPredicate condition) {
+        return new ScorerSet(indexes.stream().filter(condition::test).toList());
+    }
+
+    public List<String> selectNames(List<String> allNames) {
+        return indexes.stream().map(allNames::get).toList();
+    }
+}
