@@ -15,7 +15,20 @@ public record Explanation(
         double pinnedMs,
         double elapsedMs,
         List<Revision> revisions,
-        List<Attempt> attempts) {
+        List<Attempt> attempts,
+        Reuse reuse) {
+
+    /**
+     * The rows of a sweep for which it used the work of other queries. A screen computes all of its rows.
+     *
+     * @param cachedRowCount rows whose verdicts were in the cache
+     * @param rebasedRowCount rows whose cached verdicts were updated with the changed rules
+     * @param sharedRowCount rows that another query was computing
+     * @param scoreHitCount rows that were joined for this query, with the scores of another
+     */
+    public record Reuse(int cachedRowCount, int rebasedRowCount, int sharedRowCount, int scoreHitCount) {
+        public static final Reuse NONE = new Reuse(0, 0, 0, 0);
+    }
 
     /**
      * One version of the physical plan.

@@ -67,6 +67,7 @@ public final class Coordinator implements Component {
             NodeContext context,
             SchedulingPolicy policy,
             HeapBudget heap,
+            long reuseCacheBytes,
             VersionPinner pinner,
             DeltaService deltas,
             CatalogGateway catalog,
@@ -76,7 +77,8 @@ public final class Coordinator implements Component {
             DecisionRecorder decisionRecorder) {
         this.nodeId = LoopIds.getNodeId(context.nodeId());
         this.loop = context.loop();
-        this.engine = new QueryEngine(context, policy, heap, pinner, deltas, scanWriter, observers, decisionRecorder);
+        this.engine = new QueryEngine(
+                context, policy, heap, reuseCacheBytes, pinner, deltas, scanWriter, observers, decisionRecorder);
         this.forwardedRequests = new ForwardedRequests(loop, this, engine::requestPin);
         this.tokenVerifier = new TokenVerifier(loop, pinner, engine);
         this.pinner = pinner;

@@ -125,6 +125,7 @@ final class TestCluster {
     final List<EndedQuery> endedQueries = new ArrayList<>();
     final List<Decisions> loggedDecisions = new ArrayList<>();
     final SimulatedNode coordinatorNode;
+    final TimerProcessor deltaProcessor;
     long activeVersion = 1;
     int matchingVersion = 4;
 
@@ -149,6 +150,8 @@ final class TestCluster {
 
     long deltaDelayNanos = 1_000_000;
     String deltaHashPrefix = "hash-";
+    String deltaOriginHashPrefix = "hash-";
+    int deltaReadCount;
     BiConsumer<Scan, Processor> beforeScoring = (_, _) -> {};
     /** The catalog's topology, which the coordinator learns with its next pin. */
     Topology topology = createTopology();
@@ -260,6 +263,17 @@ final class TestCluster {
     }
 
     TestCluster(long seed, String policy, Map<String, String> tuning, long scoreCostNanos, double ruleWorkerCores) {
+        // Tests of the scheduler repeat the same scans, and need each query to compute them.
+        this(seed, policy, tuning, scoreCostNanos, ruleWorkerCores, /* reuseCacheBytes= */ 0);
+    }
+
+    TestCluster(
+            long seed,
+            String policy,
+            Map<String, String> tuning,
+            long scoreCostNanos,
+            double ruleWorkerCores,
+            long reuseCacheBytes) {
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         for (Member member : topology.getState().getMembersList()) {
@@ -269,6 +283,7 @@ final class TestCluster {
         }
         coordinatorNode = network.addNode("coordinator-0");
         EventLoop loop = coordinatorNode.getLoop();
+        deltaProcessor = new TimerProcessor(scheduler, coordinatorNode.getLoop());
         VersionPinner pinner = new VersionPinner() {
             @Override
             public boolean hasTokenLease() {
@@ -299,6 +314,7 @@ final class TestCluster {
                 coordinatorNode.getContext(),
                 SchedulingPolicy.create(policy, tuning),
                 heap,
+                reuseCacheBytes,
                 pinner,
                 new DeltaService(
                         loop,
@@ -306,7 +322,7 @@ final class TestCluster {
                             readDelta(request, timeoutNanos, onResponse);
                             return () -> 0;
                         },
-                        new TimerProcessor(scheduler, coordinatorNode.getLoop()),
+                        deltaProcessor,
                         new SharedDeltas(),
                         2 * scoreCostNanos),
                 null,
@@ -379,9 +395,11 @@ final class TestCluster {
     }
 
     private void readDelta(CatalogRequest request, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+        deltaReadCount++;
         GetDelta range = request.getGetDelta();
         VersionDelta.Builder delta = VersionDelta.newBuilder()
                 .setFromVersion(range.getFromVersion())
+                .setFromContentHash(ByteString.copyFromUtf8(deltaOriginHashPrefix + range.getFromVersion()))
                 .setToVersion(range.getToVersion())
                 .setContentHash(ByteString.copyFromUtf8(deltaHashPrefix + range.getToVersion()))
                 .addAllForms(furtherForms)

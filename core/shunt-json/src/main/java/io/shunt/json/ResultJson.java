@@ -109,6 +109,12 @@ public final class ResultJson {
         writeMillis(json, "elapsed_ms", explanation.elapsedMs());
         JsonOutput.writeArray(json, "revisions", explanation.revisions(), ResultJson::writeRevision);
         JsonOutput.writeArray(json, "attempts", explanation.attempts(), ResultJson::writeAttempt);
+        json.writeObjectPropertyStart("reuse");
+        json.writeNumberProperty("cached_row_count", explanation.reuse().cachedRowCount());
+        json.writeNumberProperty("rebased_row_count", explanation.reuse().rebasedRowCount());
+        json.writeNumberProperty("shared_row_count", explanation.reuse().sharedRowCount());
+        json.writeNumberProperty("score_hit_count", explanation.reuse().scoreHitCount());
+        json.writeEndObject();
         json.writeEndObject();
     }
 

@@ -51,6 +51,7 @@ import io.shunt.query.execution.task.SchedulerMetrics;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.plan.ShardLayout;
 import io.shunt.query.replan.Reoptimizer;
+import io.shunt.query.reuse.ResultReuse;
 import io.shunt.query.scoring.ScoreRecovery;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,6 +100,7 @@ public final class QueryEngine implements Component {
             NodeContext context,
             SchedulingPolicy policy,
             HeapBudget heap,
+            long reuseCacheBytes,
             VersionPinner pinner,
             DeltaService deltas,
             ScanWriter writer,
@@ -122,10 +124,11 @@ public final class QueryEngine implements Component {
         scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
+        var results = new ResultReuse(loop, context.metrics(), config, model, deltas, reuseCacheBytes);
         screens = new PipelineFactory(
-                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas);
+                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
         sweeps = new PipelineFactory(
-                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas);
+                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
         router = new PartRouter(tasks);
         parts = new PartRegistry(sweeps, router, loop);
         batcher = new Batcher(config, model, pins, writer);

@@ -109,7 +109,7 @@ public final class NodeAssembly implements Component {
                 : null;
         switch (member.role()) {
             case CATALOG -> assembleCatalog();
-            case COORDINATOR -> assembleCoordinator();
+            case COORDINATOR -> assembleCoordinator(member);
             case INTAKE -> assembleIntake(member);
             case RULE, MIXED -> assembleWorker(member, null, createRuleSubscription(member));
             case NODE_ROLE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("role=" + member.role());
@@ -140,7 +140,7 @@ public final class NodeAssembly implements Component {
         add(new StatusReporter(context, this::getUnreadyReason));
     }
 
-    private void assembleCoordinator() throws IOException {
+    private void assembleCoordinator(MemberConfig member) throws IOException {
         var catalog = add(new CatalogClient(context, this::onTopology));
         var writer = add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
@@ -158,10 +158,13 @@ public final class NodeAssembly implements Component {
                 Math.round(clusterFile.config().joinCostUs() * 1_000));
         var policy = SchedulingPolicy.create(
                 clusterFile.config().policy(), clusterFile.config().tuning());
+        long reuseCacheBytes =
+                Math.min((long) (clusterFile.config().reuseCacheMib() * (1 << 20)), resources.getMaxHeapBytes() / 8);
         drainAction = add(new Coordinator(
                 context,
                 policy,
                 shared.heap(),
+                reuseCacheBytes / member.countLoops(),
                 catalog,
                 deltas,
                 catalog,

@@ -19,7 +19,8 @@ final class QueryAudit implements QueryObserver {
             return;
         }
         QueryTrace trace = query.buildTrace();
-        long joinedRowCount = 0;
+        QueryTrace.Reuse reuse = trace.getReuse();
+        long joinedRowCount = (long) reuse.getCachedRowCount() + reuse.getRebasedRowCount() + reuse.getSharedRowCount();
         long shippedRowCount = 0;
         for (QueryTrace.Attempt attempt : trace.getAttemptsList()) {
             joinedRowCount += attempt.getOperator().endsWith("join") ? attempt.getCommittedRowCount() : 0;
@@ -27,7 +28,7 @@ final class QueryAudit implements QueryObserver {
         }
         int rowCount = query.getJoinedRowCount();
         if (joinedRowCount != rowCount) {
-            throw new AssertionError("the winning joins have %d rows, expected row_count=%d: %s"
+            throw new AssertionError("the winning joins and the reused verdicts have %d rows, expected row_count=%d: %s"
                     .formatted(joinedRowCount, rowCount, trace));
         }
         if (shippedRowCount > (long) MAX_ATTEMPTS_PER_ROW * rowCount) {

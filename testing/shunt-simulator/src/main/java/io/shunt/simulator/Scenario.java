@@ -9,13 +9,14 @@ import java.util.Map;
 /**
  * Everything that determines a simulated run.
  *
+ * @param reuseCacheMib 0 turns reuse off
  * @param checksInvariants whether the invariants are checked after every event, which is several times slower
  */
 public record Scenario(
         Workload workload,
         String policy,
         Map<String, String> tuning,
-        boolean reusesResults,
+        double reuseCacheMib,
         CostProfile costs,
         boolean checksInvariants) {
     /** Throws {@link IllegalArgumentException} for an unknown policy or tuning parameter, and for what the simulator lacks. */
@@ -27,17 +28,19 @@ public record Scenario(
             throw new IllegalArgumentException(
                     "cost.scorer_process must be false, because the simulator has no child processes");
         }
-        var _ = WorkloadClusters.createSpec(workload, reusesResults);
+        var _ = WorkloadClusters.createSpec(workload).setReuseCacheMib(reuseCacheMib);
         tuning = Map.copyOf(tuning);
         var _ = SchedulingPolicy.create(policy, tuning);
     }
 
     /** Creates a scenario for a fault test, with {@link CostProfile#HIGH} and without reuse. */
     public Scenario(Workload workload, String policy, Map<String, String> tuning, boolean checksInvariants) {
-        this(workload, policy, tuning, /* reusesResults= */ false, CostProfile.HIGH, checksInvariants);
+        this(workload, policy, tuning, /* reuseCacheMib= */ 0, CostProfile.HIGH, checksInvariants);
     }
 
     ClusterSpec createClusterSpec() {
-        return WorkloadClusters.createSpec(workload, reusesResults).setPolicy(policy, tuning);
+        return WorkloadClusters.createSpec(workload)
+                .setReuseCacheMib(reuseCacheMib)
+                .setPolicy(policy, tuning);
     }
 }

@@ -172,7 +172,7 @@ public final class Simulation {
                         loadHistories.stream().map(MemoryHistory::closeAndRead).toList(),
                         faults,
                         TOLERANCES,
-                        scenario.reusesResults())
+                        scenario.reuseCacheMib() > 0)
                 .build(scenario.policy(), settings);
         return sampler.createMeasurements(faults)
                 .merge(Measurements.ofWarnings(warnings))

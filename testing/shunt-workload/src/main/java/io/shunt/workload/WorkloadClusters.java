@@ -43,15 +43,6 @@ public final class WorkloadClusters {
         return spec;
     }
 
-    /** Like {@link #createSpec(Workload)}, with an explicit setting for the reuse of scores and verdicts across queries. */
-    public static ClusterSpec createSpec(Workload workload, boolean reusesResults) {
-        if (reusesResults) {
-            throw new IllegalArgumentException(
-                    "reuse=on, but this version computes each row for each query: expected off");
-        }
-        return createSpec(workload);
-    }
-
     private static ScorerConfig createStandIn(String name, long costNanos, long waitNanos, boolean usesProcess) {
         var config = new ScorerConfig(
                 name, costNanos / 1e3, waitNanos == 0 ? null : waitNanos / 1e3, null, List.of(), Map.of());

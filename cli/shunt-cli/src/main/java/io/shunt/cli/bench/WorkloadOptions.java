@@ -83,7 +83,9 @@ public final class WorkloadOptions {
 
     public ClusterSpec createClusterSpec(Workload workload) {
         var _ = SchedulingPolicy.create(policy, tuning);
-        return WorkloadClusters.createSpec(workload, reusesResults()).setPolicy(policy, Map.copyOf(tuning));
+        return WorkloadClusters.createSpec(workload)
+                .setReuseCacheMib(reuse.getCacheMib())
+                .setPolicy(policy, Map.copyOf(tuning));
     }
 
     Scenario createScenario() throws IOException {
@@ -91,7 +93,7 @@ public final class WorkloadOptions {
                 parseWorkload(),
                 policy,
                 tuning,
-                reusesResults(),
+                reuse.getCacheMib(),
                 CostProfile.CALIBRATED,
                 /* checksInvariants= */ false);
     }
@@ -122,7 +124,7 @@ public final class WorkloadOptions {
     }
 
     boolean reusesResults() {
-        return reuse.isOn();
+        return reuse.getCacheMib() > 0;
     }
 
     public String getPolicy() {

@@ -24,6 +24,7 @@ public final class TimelineRenderer {
     public static String renderTimeline(Explanation explanation) {
         StringBuilder text = new StringBuilder();
         text.append(TextTable.escapeText("Plan: " + explanation.logicalPlan())).append('\n');
+        appendReuse(text, explanation.reuse());
         text.append("Ran on %s for %s of %s ms; %s\n\n"
                 .formatted(
                         explanation.coordinator(),
@@ -44,6 +45,17 @@ public final class TimelineRenderer {
         text.append("(- waiting, = replying, | replan; ROWS is committed/assigned)\n\n");
         explanation.revisions().forEach(revision -> appendRevision(text, revision));
         return text.toString();
+    }
+
+    private static void appendReuse(StringBuilder text, Explanation.Reuse reuse) {
+        if (!reuse.equals(Explanation.Reuse.NONE)) {
+            text.append("Reused verdicts: %d cached, %d rebased, %d from running queries; scores alone: %d\n"
+                    .formatted(
+                            reuse.cachedRowCount(),
+                            reuse.rebasedRowCount(),
+                            reuse.sharedRowCount(),
+                            reuse.scoreHitCount()));
+        }
     }
 
     private static List<Attempt> selectAttempts(List<Attempt> attempts) {

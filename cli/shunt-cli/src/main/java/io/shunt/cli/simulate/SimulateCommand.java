@@ -111,7 +111,7 @@ public final class SimulateCommand implements Callable<Integer> {
             for (String policy : policies) {
                 for (Map<String, String> values : expandTuning()) {
                     workloads.forEach(workload -> scenarios.add(
-                            new Scenario(workload, policy, values, reuse.isOn(), costs, checksInvariants)));
+                            new Scenario(workload, policy, values, reuse.getCacheMib(), costs, checksInvariants)));
                 }
             }
         }

@@ -113,11 +113,11 @@ class BenchCommandIT {
         String report = "--report=" + directory.resolve("report.json");
         CommandResult field = runCommand("bench", "--workload", WORKLOAD, report, "--set", "faults[1].factr=2");
         CommandResult policy = runCommand("bench", "--workload", WORKLOAD, report, "--policy", "fastest");
-        CommandResult reuse = runCommand("bench", "--workload", WORKLOAD, report, "--reuse", "on");
+        CommandResult reuse = runCommand("bench", "--workload", WORKLOAD, report, "--reuse-cache-mib", "513");
 
         assertThat(List.of(field.exitCode(), policy.exitCode(), reuse.exitCode()))
                 .containsOnly(1);
-        assertThat(reuse.errors()).contains("reuse=on").doesNotContain("starting");
+        assertThat(reuse.errors()).contains("reuse_cache_mib=513").doesNotContain("starting");
         assertThat(field.errors()).contains("unknown field faults[1].factr");
         assertThat(policy.errors()).contains("fastest").doesNotContain("starting");
     }

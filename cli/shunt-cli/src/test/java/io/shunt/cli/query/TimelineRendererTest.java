@@ -25,10 +25,12 @@ class TimelineRendererTest {
                         new Revision(1, 20, "time", "rule-0 is silent", List.of("move to rule-1"), List.of(0), 1)),
                 List.of(
                         new Attempt(0, 0, "join", "rule-0", 3, 1, 0, 4, 20, 5, 3, 1, "superseded"),
-                        new Attempt(1, 1, "join", "rule-1", 2, 2, 22, 30, 32, 4, 2, 2, "completed")));
+                        new Attempt(1, 1, "join", "rule-1", 2, 2, 22, 30, 32, 4, 2, 2, "completed")),
+                new Explanation.Reuse(7, 5, 3, 1));
 
         assertThat(TimelineRenderer.renderTimeline(explanation)).isEqualTo("""
                 Plan: Score -> RuleJoin
+                Reused verdicts: 7 cached, 5 rebased, 3 from running queries; scores alone: 1
                 Ran on coordinator-0 for 32.0 of 150 ms; rule version pinned at 1.0 ms
 
                 #  OPERATOR  NODE    ROWS  0 to 32.0 ms                        MS/EST    CPU/EST  OUTCOME
@@ -49,7 +51,8 @@ class TimelineRendererTest {
                 .mapToObj(id -> new Attempt(id, 0, "read", "intake-" + id, 1, 1, 0, id, id, 1, 1, 1, "completed"))
                 .toList();
 
-        assertThat(TimelineRenderer.renderTimeline(new Explanation("c", "p", 400, 1, 200, List.of(INITIAL), attempts)))
+        assertThat(TimelineRenderer.renderTimeline(
+                        new Explanation("c", "p", 400, 1, 200, List.of(INITIAL), attempts, Explanation.Reuse.NONE)))
                 .contains("intake-199", "188 more attempts")
                 .doesNotContain("intake-187");
     }

@@ -55,6 +55,7 @@ public final class VersionDeltaBuilder {
         builder.openFormById.values().forEach(form -> builder.closeForm(form, toVersion + 1));
         return builder.delta
                 .setFromVersion(request.getFromVersion())
+                .setFromContentHash(state.getContentHash(request.getFromVersion()))
                 .setToVersion(toVersion)
                 .setContentHash(state.getContentHash(toVersion))
                 .setRuleCount(state.getVersion(toVersion).getInfo().getRuleCount())

@@ -19,7 +19,12 @@ public final class TraceCodec {
                 IntStream.range(0, trace.getRevisionsCount())
                         .mapToObj(index -> decodeRevision(index, trace.getRevisions(index)))
                         .toList(),
-                trace.getAttemptsList().stream().map(TraceCodec::decodeAttempt).toList());
+                trace.getAttemptsList().stream().map(TraceCodec::decodeAttempt).toList(),
+                new Explanation.Reuse(
+                        trace.getReuse().getCachedRowCount(),
+                        trace.getReuse().getRebasedRowCount(),
+                        trace.getReuse().getSharedRowCount(),
+                        trace.getReuse().getScoreHitCount()));
     }
 
     private static Explanation.Revision decodeRevision(int index, QueryTrace.Revision revision) {

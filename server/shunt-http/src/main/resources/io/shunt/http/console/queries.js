@@ -107,10 +107,21 @@ function createTraceDetail(record, index) {
       ['Time left on arrival', formatMillis(explain.deadline_ms)],
       ['Rule version', explain.pinned_ms === null ? 'not pinned' : `${record.rule_version}, pinned at ${formatMillis(explain.pinned_ms)}`],
       ['Plan', explain.logical_plan],
+      ['Reused rows', formatReuse(explain.reuse)],
       ['Error', index > 0 ? record.failure?.message ?? null : null],
     ])),
     createTimeline(explain),
   ];
+}
+
+/** Returns null if the query computed all of its rows. */
+function formatReuse(reuse) {
+  return [
+    [reuse.cached_row_count, 'cached'],
+    [reuse.rebased_row_count, 'rebased'],
+    [reuse.shared_row_count, 'from running queries'],
+    [reuse.score_hit_count, 'with scores alone'],
+  ].filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`).join(', ') || null;
 }
 
 function createTimeline(explain) {

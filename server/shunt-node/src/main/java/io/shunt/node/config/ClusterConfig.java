@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param retentionS the first value of {@link ClusterSetting#RETENTION}
  * @param repairAfterS the first value of {@link ClusterSetting#REPAIR_AFTER}
  * @param decisionLogMib the size of each coordinator's decision log; 0 turns it off
+ * @param reuseCacheMib the memory in which each coordinator keeps scores and verdicts for other queries; 0 turns reuse off
  * @param joinCostUs the stand-in cost of the join for each row
  * @param tuning overrides of the policy's parameters
  * @param replicaGroups empty until the cluster is initialized
@@ -35,6 +36,7 @@ public record ClusterConfig(
         double retentionS,
         double repairAfterS,
         int decisionLogMib,
+        double reuseCacheMib,
 
         List<ScorerConfig> scorers,
         double joinCostUs,
@@ -46,6 +48,7 @@ public record ClusterConfig(
     public static final int FORMAT = 1;
     public static final Duration DEFAULT_RETENTION = Duration.ofHours(1);
     public static final int DEFAULT_DECISION_LOG_MIB = 1_024;
+    public static final double DEFAULT_REUSE_CACHE_MIB = 32;
     public static final String DEFAULT_POLICY = "adaptive";
 
     public ClusterConfig {
@@ -53,6 +56,7 @@ public record ClusterConfig(
         Validation.checkRange("retention_s", retentionS, 1, ClusterSetting.MAX_DURATION.toSeconds());
         Validation.checkRange("repair_after_s", repairAfterS, 0, ClusterSetting.MAX_DURATION.toSeconds());
         Validation.checkRange("decision_log_mib", decisionLogMib, 0, 1 << 24);
+        checkReuseCacheMib(reuseCacheMib);
         Validation.checkRange("join_cost_us", joinCostUs, 0, 1_000_000);
         Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
         Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
@@ -65,6 +69,11 @@ public record ClusterConfig(
         validateMembers(members, tls);
         validateZones(members);
         validateGroups(replicaGroups, members);
+    }
+
+    /** The limit is an eighth of a coordinator's default heap. */
+    static void checkReuseCacheMib(double mib) {
+        Validation.checkRange("reuse_cache_mib", mib, 0, 512);
     }
 
     private static void validateMembers(List<MemberConfig> members, boolean tls) {
@@ -141,6 +150,7 @@ public record ClusterConfig(
                 retentionS,
                 repairAfterS,
                 decisionLogMib,
+                reuseCacheMib,
                 scorers,
                 joinCostUs,
                 policy,

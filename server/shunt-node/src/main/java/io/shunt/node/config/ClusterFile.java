@@ -65,6 +65,7 @@ public record ClusterFile(Path path, ClusterConfig config) {
                 .put("retention_s", ClusterConfig.DEFAULT_RETENTION.toSeconds())
                 .put("repair_after_s", ClusterSetting.DEFAULT_REPAIR_AFTER.toSeconds())
                 .put("decision_log_mib", ClusterConfig.DEFAULT_DECISION_LOG_MIB)
+                .put("reuse_cache_mib", ClusterConfig.DEFAULT_REUSE_CACHE_MIB)
                 .put("join_cost_us", 0)
                 .put("policy", ClusterConfig.DEFAULT_POLICY);
 

@@ -21,6 +21,7 @@ public final class ClusterSpec {
     private int zoneCount = 1;
     private Duration repairAfter = ClusterSetting.DEFAULT_REPAIR_AFTER;
     private List<ScorerConfig> scorers = List.of(ScorerConfig.createStandIn(Conditions.DEFAULT_SCORER, 0));
+    private double reuseCacheMib = ClusterConfig.DEFAULT_REUSE_CACHE_MIB;
     private double joinCostUs;
     private String policy = ClusterConfig.DEFAULT_POLICY;
     private Map<String, String> tuning = Map.of();
@@ -83,6 +84,13 @@ public final class ClusterSpec {
         return this;
     }
 
+    /** 0 turns reuse off. */
+    public ClusterSpec setReuseCacheMib(double mib) {
+        ClusterConfig.checkReuseCacheMib(mib);
+        reuseCacheMib = mib;
+        return this;
+    }
+
     public ClusterSpec setPolicy(String name, Map<String, String> parameters) {
         policy = name;
         tuning = parameters;
@@ -122,6 +130,7 @@ public final class ClusterSpec {
                 ClusterConfig.DEFAULT_RETENTION.toMillis() / 1e3,
                 repairAfter.toMillis() / 1e3,
                 ClusterConfig.DEFAULT_DECISION_LOG_MIB,
+                reuseCacheMib,
                 scorers,
                 joinCostUs,
                 policy,

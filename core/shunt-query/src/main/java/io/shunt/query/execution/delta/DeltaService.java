@@ -42,7 +42,12 @@ public final class DeltaService {
     private final long joinCostNanos;
 
     /** A verified {@link VersionDelta}. {@code ruleCount} is the size of its last version. */
-    public record Delta(ByteString encoding, DeltaIndex index, int ruleCount, long reservedBytes) {}
+    public record Delta(ByteString encoding, DeltaIndex index, int ruleCount, long reservedBytes) {
+        /** Returns the share of a whole join that it costs to bring a verdict from one version to the other. */
+        public double computeCatalogShare(long version, long otherVersion) {
+            return (double) index.countDifferences(version, otherVersion) / Math.max(1, ruleCount);
+        }
+    }
 
     /** {@code joinCostNanos} is the stand-in cost of joining one row with the whole catalog. */
     public DeltaService(
@@ -71,13 +76,7 @@ public final class DeltaService {
             long timeoutNanos,
             Consumer<Delta> onLoaded,
             Consumer<Failure> onFailure) {
-        CatalogRequest request = CatalogRequest.newBuilder()
-                .setGetDelta(GetDelta.newBuilder()
-                        .setFromVersion(fromVersion)
-                        .setToVersion(target.ruleVersion())
-                        .setMaxBytes(maxBytes))
-                .setPayload(proposal)
-                .build();
+        CatalogRequest request = createRequest(fromVersion, target, proposal, maxBytes);
         pipeline.setDeltaSilence(source.readDelta(request, timeoutNanos, pipeline::isClosed, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
@@ -90,6 +89,71 @@ public final class DeltaService {
                                                 * response.getPayload().size()));
             }
         }));
+    }
+
+    /**
+     * Like {@link #loadDelta}, for a delta that belongs to no query. It fails with {@code LIMIT_EXCEEDED} if it has over
+     * {@code maxBytes}, or compiles to over {@code maxCompiledBytes}.
+     */
+    public void loadSmallDelta(
+            Snapshot origin,
+            Snapshot target,
+            int maxBytes,
+            long maxCompiledBytes,
+            long timeoutNanos,
+            Consumer<Delta> onLoaded,
+            Consumer<Failure> onFailure) {
+        CatalogRequest request = createRequest(origin.ruleVersion(), target, ByteString.EMPTY, maxBytes);
+        var _ = source.readDelta(request, timeoutNanos, () -> false, response -> {
+            if (response.hasFailure()) {
+                onFailure.accept(response.getFailure());
+            } else {
+                runInBackground(
+                        () -> compileSmallDelta(response.getPayload(), origin, target, maxCompiledBytes),
+                        onLoaded,
+                        onFailure);
+            }
+        });
+    }
+
+    private static Delta compileSmallDelta(
+            ByteString encoding, Snapshot origin, Snapshot target, long maxCompiledBytes) {
+        VersionDelta delta = parseDelta(encoding, origin.ruleVersion(), target);
+        if (!delta.getFromContentHash().equals(origin.contentHash())) {
+            throw createHistoryError(origin);
+        }
+        DeltaIndex index = DeltaIndex.compile(delta, target.scorerNames(), maxCompiledBytes, () -> {});
+        if (index == null) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED, "the delta exceeds max_compiled_bytes=" + maxCompiledBytes);
+        }
+        return new Delta(encoding, index, delta.getRuleCount(), 0);
+    }
+
+    private static CatalogRequest createRequest(long fromVersion, Snapshot target, ByteString proposal, int maxBytes) {
+        return CatalogRequest.newBuilder()
+                .setGetDelta(GetDelta.newBuilder()
+                        .setFromVersion(fromVersion)
+                        .setToVersion(target.ruleVersion())
+                        .setMaxBytes(maxBytes))
+                .setPayload(proposal)
+                .build();
+    }
+
+    private static VersionDelta parseDelta(ByteString encoding, long fromVersion, Snapshot target) {
+        VersionDelta delta = CatalogCodec.parse(VersionDelta.parser(), encoding);
+        if (delta.getFromVersion() != fromVersion
+                || delta.getToVersion() != target.ruleVersion()
+                || !delta.getContentHash().equals(target.contentHash())) {
+            throw createHistoryError(target);
+        }
+        return delta;
+    }
+
+    private static ShuntException createHistoryError(Snapshot snapshot) {
+        return new ShuntException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "a catalog replica has another history of rule_version=" + snapshot.ruleVersion());
     }
 
     /**
@@ -205,14 +269,7 @@ public final class DeltaService {
         }
 
         private @Nullable Delta compileDelta(long maxCompiledBytes) {
-            VersionDelta delta = CatalogCodec.parse(VersionDelta.parser(), encoding);
-            if (delta.getFromVersion() != fromVersion
-                    || delta.getToVersion() != target.ruleVersion()
-                    || !delta.getContentHash().equals(target.contentHash())) {
-                throw new ShuntException(
-                        ErrorCode.CATALOG_UNAVAILABLE,
-                        "a catalog replica has another history of rule_version=" + target.ruleVersion());
-            }
+            VersionDelta delta = parseDelta(encoding, fromVersion, target);
             formCount = delta.getFormsCount();
             startedFormCount = 0;
             DeltaIndex index = DeltaIndex.compile(delta, target.scorerNames(), maxCompiledBytes, () -> {
@@ -244,7 +301,7 @@ public final class DeltaService {
     }
 
     /** Background work pays the stand-in cost of {@code joinCount} whole joins with this. */
-    void burnJoinCost(double joinCount) {
+    public void burnJoinCost(double joinCount) {
         processor.burn((long) (joinCount * joinCostNanos));
     }
 }

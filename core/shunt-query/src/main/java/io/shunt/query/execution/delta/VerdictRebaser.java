@@ -163,9 +163,7 @@ public final class VerdictRebaser {
 
         private double computeShare(DeltaService.Delta delta, Cohort cohort) {
             return shareByVersion.computeIfAbsent(
-                    cohort.version,
-                    version -> (double) delta.index().countDifferences(version, target.ruleVersion())
-                            / Math.max(1, delta.ruleCount()));
+                    cohort.version, version -> delta.computeCatalogShare(version, target.ruleVersion()));
         }
 
         private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {

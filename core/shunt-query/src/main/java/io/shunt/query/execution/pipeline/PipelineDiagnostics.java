@@ -30,6 +30,9 @@ public final class PipelineDiagnostics {
         } else if (pipeline.isRebasing()) {
             cause = "version: the verdicts were being rebased to rule_version="
                     + pipeline.getPlan().getSnapshot().ruleVersion();
+        } else if (pipeline.getLedger().getParkedCount() > 0) {
+            cause = "capacity: row_count=%d wait for the queries that compute them"
+                    .formatted(pipeline.getLedger().getParkedCount());
         } else {
             cause = "capacity: no suitable worker was free" + history.describeLastOutcome();
         }

@@ -10,6 +10,7 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Planner;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.query.reuse.ResultReuse;
 import io.shunt.query.scoring.ScoreRecovery;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,19 @@ public final class PipelineFactory {
     private final MemoryBudget memory;
     private final ScoreRecovery recovery;
     private final DeltaService deltas;
+    private final ResultReuse results;
     private final ScanParser parser = new ScanParser();
     private @Nullable Plan screenPlan;
     private @Nullable Pin lastPin;
     private @Nullable ScreenGroup openGroup;
 
-    public PipelineFactory(RowScheduler scheduler, MemoryBudget memory, ScoreRecovery recovery, DeltaService deltas) {
+    public PipelineFactory(
+            RowScheduler scheduler,
+            MemoryBudget memory,
+            ScoreRecovery recovery,
+            DeltaService deltas,
+            ResultReuse results) {
+        this.results = results;
         this.deltas = deltas;
         this.scheduler = scheduler;
         this.memory = memory;
@@ -36,13 +44,21 @@ public final class PipelineFactory {
         Object queryKey =
                 request.message().hasSweep() ? request.message().getSweep().getQueryId() : request.key();
         return new RowPipeline(
-                scheduler, createReservation(queryKey), recovery, deltas, parser, plan, request, history, listener);
+                scheduler,
+                createReservation(queryKey),
+                recovery,
+                deltas,
+                results,
+                parser,
+                plan,
+                request,
+                history,
+                listener);
     }
 
     /** Returns the plan that all screens with this pin share. */
-    @SuppressWarnings("ReferenceEquality")
-    public // The screens of a batch have one pin, and comparing snapshots is slow.
-    Plan getScreenPlan(Pin pin) {
+    @SuppressWarnings("ReferenceEquality") // The screens of a batch have one pin, and comparing snapshots is slow.
+    public Plan getScreenPlan(Pin pin) {
         if (screenPlan != null && pin == lastPin) {
             return screenPlan;
         }

@@ -39,6 +39,7 @@ public final class ResultCommitter {
     public void commitRow(Attempt attempt, Row row, RowResults results, int rowIndex, long nowNanos) {
         ScoreFailure failure = results.findFailure(rowIndex);
         if (failure != null) {
+            pipeline.getReuse().releaseClaims();
             pipeline.getScoreFailures().onFailure(row, attempt, failure, nowNanos);
             return;
         }
@@ -59,7 +60,9 @@ public final class ResultCommitter {
         }
         if (hasVerdict) {
             DeltaIndex.CountedMatch match = matches.decodeMatch(results.findMatch(rowIndex));
+            pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
             finishRow(row, match, attempt.snapshot.ruleVersion());
+            scheduler.getAdmission().recordFinishedRow();
             attempt.history.commitRow(row);
         } else if (scoredStageIndex > row.stageIndex) {
             ledger.advanceRow(row, scoredStageIndex, nowNanos);
@@ -96,7 +99,6 @@ public final class ResultCommitter {
         setMatch(row, match);
         ledger.finishRow(row, requireNonNull(row.match));
         rebaser.addRow(row, ruleVersion);
-        scheduler.getAdmission().recordFinishedRow();
     }
 
     /** Returns when the last row left a task that only scores. */

@@ -19,6 +19,8 @@ public final class Row {
         QUEUED,
         /** {@link #attempt} is responsible for it. */
         RUNNING,
+        /** Another query, or the rebase of a cached verdict, is responsible for it. */
+        PARKED,
         JOINED,
         /** No worker could score it. */
         FAILED

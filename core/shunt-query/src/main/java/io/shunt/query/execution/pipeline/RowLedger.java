@@ -28,6 +28,7 @@ public final class RowLedger {
     private int staleCount;
     private int heldCount;
     private int runningCount;
+    private int parkedCount;
     private int finishedCount;
     private int checkpointedCount;
 
@@ -43,6 +44,10 @@ public final class RowLedger {
 
     public int getUnfinishedCount() {
         return rows.size() - finishedCount;
+    }
+
+    int getParkedCount() {
+        return parkedCount;
     }
 
     /** Returns how many rows have passed at least one stage. */
@@ -75,14 +80,19 @@ public final class RowLedger {
         setState(row, Row.State.HELD, null);
     }
 
+    void parkRow(Row row) {
+        setState(row, Row.State.PARKED, null);
+    }
+
     void failRow(Row row) {
         setState(row, Row.State.FAILED, null);
     }
 
     /** Records that the row has its scores below {@code stageIndex}. An owner that runs later stages too keeps it. */
     void advanceRow(Row row, int stageIndex, long nowNanos) {
-        boolean keepsOwner =
-                row.state == Row.State.RUNNING && requireNonNull(row.attempt).getEndStageIndex() > stageIndex;
+        boolean keepsOwner = row.state == Row.State.PARKED
+                || (row.state == Row.State.RUNNING
+                        && requireNonNull(row.attempt).getEndStageIndex() > stageIndex);
         if (!keepsOwner) {
             holdRow(row);
         }
@@ -162,6 +172,7 @@ public final class RowLedger {
         switch (state) {
             case HELD -> heldCount += change;
             case RUNNING -> runningCount += change;
+            case PARKED -> parkedCount += change;
             case JOINED, FAILED -> finishedCount += change;
             case QUEUED -> {}
         }
@@ -169,7 +180,7 @@ public final class RowLedger {
 
     /** Throws {@link IllegalStateException} unless the queues and owners account for every row. It follows each rewrite. */
     void checkCoverage() {
-        int coveredCount = heldCount + runningCount + finishedCount;
+        int coveredCount = heldCount + runningCount + parkedCount + finishedCount;
         for (StageExecution stage : stages) {
             coveredCount += stage.getRows().size();
         }
@@ -201,7 +212,7 @@ public final class RowLedger {
                 case RUNNING ->
                     row.attempt != null && row.attempt.task.isResponsible() && row.attempt.rows.contains(row);
                 case JOINED -> row.match != null;
-                case HELD, FAILED -> true;
+                case HELD, PARKED, FAILED -> true;
             };
             if (!isCovered) {
                 throw new IllegalStateException(

@@ -24,6 +24,8 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.replan.Trigger;
+import io.shunt.query.reuse.ResultReuse;
+import io.shunt.query.reuse.ReuseSession;
 import io.shunt.query.scoring.ScoreRecovery;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +53,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final RowLedger ledger;
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
+    private final ReuseSession<Row> reuse;
     private final ResultCommitter committer;
     private final QueryDeadlines deadlines;
     private final BatchTiming timing;
@@ -77,6 +80,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
             MemoryBudget.Reservation memory,
             ScoreRecovery recovery,
             DeltaService deltas,
+            ResultReuse results,
             ScanParser parser,
             Plan plan,
             ClientRequest request,
@@ -100,6 +104,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas);
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
+        this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane());
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
                 || request.message().getSweep().getListFailedRows();
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
@@ -145,17 +150,23 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return deadlines.findRowRequests() != null;
     }
 
-    /** Adds a row that the caller holds until it {@linkplain RowLedger#queueRow queues} it. */
+    /** Adds a row that the caller holds until it {@linkplain #startRow starts} it, unless another query has a result for it. */
     public Row addRow(RowKey key, ByteString payload) {
         memory.reserve((long) payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES);
         var row = new Row(key, payload, parser.locateFields(payload), stages.size() - 1);
         ledger.addRow(row);
+        reuse.addRow(row);
         return row;
     }
 
-    /** Queues a new row for its first stage, unless it is quarantined or must run in isolation. */
+    /** Queues a held row for its first stage, unless it is quarantined or must run in isolation. */
     public void startRow(Row row, long nowNanos) {
-        if (!scoreFailures.interceptRow(row, nowNanos)) {
+        if (row.state != Row.State.HELD) {
+            return;
+        }
+        if (scoreFailures.interceptRow(row, nowNanos)) {
+            reuse.releaseClaims();
+        } else {
             ledger.queueRow(row, null, nowNanos);
         }
         scoreFailures.dispatchIsolatedRows(stages, nowNanos);
@@ -260,6 +271,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     public void rejoinRows(long nowNanos) {
         rebaser.clear();
         history.discardVerdicts();
+        reuse.discardVerdicts();
         ledger.discardVerdicts(nowNanos);
         ledger.checkCoverage();
         if (!isFinished()) {
@@ -280,6 +292,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
             closed = true;
             stages.forEach(StageExecution::clear);
             scoreFailures.cancelRecoveries();
+            reuse.releaseClaims();
             scheduler.getAdmission().remove(this);
             memory.release();
         }
@@ -343,6 +356,10 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return deltas;
     }
 
+    public ReuseSession<Row> getReuse() {
+        return reuse;
+    }
+
     public RowLedger getLedger() {
         return ledger;
     }
@@ -383,14 +400,14 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
     @Override
     public int getUnfinishedRowCount() {
-        return ledger.getUnfinishedCount();
+        return ledger.getUnfinishedCount() - ledger.getParkedCount();
     }
 
     @Override
     public double estimateUnreadRowCount() {
         return isInputKnown()
                 ? 0
-                : Math.max(0, expectedRowCount - ledger.getRows().size());
+                : Math.max(0, expectedRowCount - ledger.getRows().size()) * reuse.predictJoinShare();
     }
 
     @Override

@@ -54,7 +54,8 @@ public final class ScanExecution implements PartInput {
     @Override
     public void start(long nowNanos) {
         boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos)
-                && pipeline.getScoreFailures().allowsScoringAtReplica();
+                && pipeline.getScoreFailures().allowsScoringAtReplica()
+                && !pipeline.getReuse().expectsScoreHits();
         for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
             var replicas = ReplicaSet.create(topology, range, tasks.getHealth(), random);
             rankReplicas(replicas, nowNanos);

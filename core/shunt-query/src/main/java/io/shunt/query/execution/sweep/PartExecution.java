@@ -172,6 +172,7 @@ final class PartExecution implements RowPipeline.Listener {
     void tick(long nowNanos) {
         pipeline.runStep(nowNanos, () -> {
             pipeline.getLedger().queueStaleRows(maxUnfinishedRowCount, nowNanos);
+            pipeline.getReuse().reviewSubscriptions(nowNanos);
             scan.continueReads(nowNanos);
         });
     }

@@ -161,6 +161,7 @@ public final class PartSubscription extends QueryExecution {
     protected void writeHistory(QueryTrace.Builder trace, long nowNanos) {
         if (part != null) {
             part.getPipeline().getHistory().writeTo(trace, request.arrivalNanos(), nowNanos);
+            trace.setReuse(part.getPipeline().getReuse().describeReuse());
         }
     }
 

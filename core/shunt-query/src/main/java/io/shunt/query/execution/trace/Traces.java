@@ -13,6 +13,11 @@ public final class Traces {
         if (trace.getLogicalPlan().startsWith("Exchange")) {
             trace.setLogicalPlan(part.getLogicalPlan() + " -> " + trace.getLogicalPlan());
         }
+        QueryTrace.Reuse.Builder reuse = trace.getReuseBuilder();
+        reuse.setCachedRowCount(reuse.getCachedRowCount() + part.getReuse().getCachedRowCount())
+                .setRebasedRowCount(reuse.getRebasedRowCount() + part.getReuse().getRebasedRowCount())
+                .setSharedRowCount(reuse.getSharedRowCount() + part.getReuse().getSharedRowCount())
+                .setScoreHitCount(reuse.getScoreHitCount() + part.getReuse().getScoreHitCount());
         trace.getRevisionsBuilder(0).addAllRewrites(part.getRevisions(0).getRewritesList());
         for (QueryTrace.Revision revision : part.getRevisionsList().subList(1, part.getRevisionsCount())) {
             trace.addRevisions(revision.toBuilder()

@@ -8,6 +8,7 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.Fixtures;
@@ -21,6 +22,7 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Planner;
 import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.reuse.ResultReuse;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,7 +35,11 @@ class RowLedgerTest {
     private final TaskTracker tasks = new TaskTracker(CONFIG, model, null, null, null, new SplittableRandom(1));
     private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
     private final RowPipeline pipeline = new PipelineFactory(
-                    scheduler, new MemoryBudget(new HeapBudget(2 << 20)), null, null)
+                    scheduler,
+                    new MemoryBudget(new HeapBudget(2 << 20)),
+                    null,
+                    null,
+                    new ResultReuse(null, new Metrics(), CONFIG, model, null, 0))
             .createPipeline(
                     plan,
                     new ClientRequest(new ClientRequest.Key(null, 1), Request.getDefaultInstance(), 0, 0, null),

@@ -1,0 +1,273 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.TaskOutput;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sweeps use the scores and verdicts of other queries. Every rule version blocks other rows. */
+class ReuseTest {
+    private static final List<EncodedScan> SCANS = TestCluster.createScans(1_000);
+
+    private TestCluster cluster;
+    private int scoredRowCount;
+    private int joinedRowCount;
+
+    @BeforeEach
+    void startDefaultCluster() {
+        startCluster(1 << 20);
+    }
+
+    private void startCluster(long cacheBytes) {
+        cluster = new TestCluster(1, "adaptive", Map.of(), 200_000, 1, cacheBytes);
+        cluster.ruleCount = 10_000;
+        cluster.workers.values().forEach(worker -> worker.versions.addAll(List.of(2L, 3L)));
+        cluster.network.observe((_, _, envelope) -> {
+            TaskOutput output = envelope.getExecution().getOutput();
+            scoredRowCount += output.getScoredRowCount();
+            joinedRowCount += output.getJoinedRowCount();
+        });
+        cluster.storeEverywhere(SCANS);
+    }
+
+    @AfterEach
+    void retainsNoClaim() {
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(readMetric("reuse_owned_rows")).isZero();
+    }
+
+    @Test
+    void sweepUsesTheVerdictsOfScreens() {
+        screenAll();
+
+        QueryTrace.Reuse reuse = sweepAt(1).getTrace().getReuse();
+
+        assertThat(List.of(scoredRowCount, joinedRowCount)).containsOnly(0);
+        assertThat(reuse.getCachedRowCount()).isEqualTo(SCANS.size());
+        assertThat(readMetric("reuse_rows_total{outcome=\"cached\"}")).isEqualTo(SCANS.size());
+    }
+
+    @Test
+    void screenComputesItsRowsAlthoughTheyAreCached() {
+        screenAll();
+
+        assertExactResult(cluster.await(cluster.screen(SCANS, 5_000)), SCANS, 1);
+
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+    }
+
+    @Test
+    void replicasDecideWhichRowsASweepHas() {
+        List<EncodedScan> scans = TestCluster.createScans(1_200);
+        // The last 200 are cached but not stored, and the first 200 are stored but not cached.
+        cluster.await(cluster.screen(scans.subList(200, 1_200), 5_000));
+
+        assertThat(sweepAt(1).getTrace().getReuse().getCachedRowCount()).isEqualTo(800);
+    }
+
+    @Test
+    void concurrentSweepsComputeEachRowOnce() {
+        List<Long> requestIds = List.of(cluster.sweep(5_000), cluster.sweep(5_100), cluster.sweep(4_900));
+
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), SCANS, 1));
+
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+        assertThat(readMetric("reuse_rows_total{outcome=\"shared\"}")).isPositive();
+    }
+
+    @Test
+    void sweepSubscribesToAScreen() {
+        long screenId = cluster.screen(SCANS, 2_000);
+
+        assertThat(sweepAt(1).getTrace().getReuse().getSharedRowCount()).isPositive();
+
+        assertExactResult(cluster.await(screenId), SCANS, 1);
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+    }
+
+    @Test
+    void subscriberTakesOverFromACancelledOwner() {
+        long ownerId = cluster.sweep(5_000);
+        long subscriberId = cluster.sweep(6_000);
+        cluster.scheduler.runUntil(() -> joinedRowCount >= 300, Duration.ofSeconds(1));
+
+        cluster.send(ClientMessage.newBuilder().setCancelRequestId(ownerId));
+
+        assertExactResult(cluster.await(subscriberId), SCANS, 1);
+        assertThat(cluster.findResponse(ownerId)).isEmpty();
+        assertThat(joinedRowCount).isLessThan(SCANS.size() + 200);
+    }
+
+    /** The rows of the later sweep take 100 ms of the workers, and follow 5,000 others in the queue of the earlier one. */
+    @Test
+    void sharedRowRunsAtTheEarliestDeadline() {
+        List<EncodedScan> scans = TestCluster.createScans(6_000);
+        cluster.coordinatorNode.getLoop().setAfterEachEvent(() -> {});
+        cluster.storeEverywhere(scans.subList(SCANS.size(), scans.size()));
+        long ownerId = cluster.sweep(50_000);
+        cluster.scheduler.runUntil(() -> readMetric("reuse_owned_rows") > 5_000, Duration.ofSeconds(1));
+        cluster.scheduler.runFor(Duration.ofMillis(30));
+        cluster.workers.values().forEach(worker -> worker.storedScans.clear());
+        List<EncodedScan> lastScans = scans.subList(5_000, 6_000);
+        cluster.storeEverywhere(lastScans);
+
+        ResultSummary result = assertExactResult(cluster.await(cluster.sweep(5_000)), lastScans, 1);
+
+        assertThat(result.getTrace().getElapsedMs()).isLessThan(300);
+        assertThat(cluster.findResponse(ownerId)).isEmpty();
+        assertExactResult(cluster.await(ownerId), scans, 1);
+        assertThat(joinedRowCount).isLessThan(scans.size() + 100);
+    }
+
+    @Test
+    void rebasesCachedVerdictsWithOneDelta() {
+        screenAll();
+
+        assertThat(sweepAt(3).getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
+        assertThat(sweepAt(3).getTrace().getReuse().getCachedRowCount()).isEqualTo(SCANS.size());
+
+        assertThat(List.of(scoredRowCount, joinedRowCount)).containsOnly(0);
+        assertThat(cluster.deltaReadCount).isEqualTo(1);
+    }
+
+    @Test
+    void rebasePaysItsShareOfTheJoinCost() {
+        screenAll();
+        long startNanos = cluster.deltaProcessor.getCpuTimeNanos();
+
+        sweepAt(2);
+
+        // Two forms of 10,000 rules, and 400 µs for a whole join.
+        assertThat(cluster.deltaProcessor.getCpuTimeNanos() - startNanos).isBetween(79_000L, 80_000L);
+    }
+
+    @Test
+    void joinsAgainIfTheDeltaIsMostOfTheCatalog() {
+        cluster.ruleCount = 1;
+
+        assertJoinsAgainAt(2);
+    }
+
+    @Test
+    void joinsAgainIfTheCachedVersionHasAnotherHistory() {
+        cluster.deltaOriginHashPrefix = "other-";
+
+        assertJoinsAgainAt(2);
+    }
+
+    @Test
+    void joinsAgainIfTheCatalogIsSilent() {
+        cluster.deltaDelayNanos = SECONDS.toNanos(10);
+        screenAll();
+        cluster.activeVersion = 2;
+
+        assertExactResult(cluster.await(cluster.sweep(500)), SCANS, 2);
+
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+    }
+
+    @Test
+    void joinsAgainUnderANewMatcher() {
+        screenAll();
+        cluster.matchingVersion++;
+
+        sweepAt(2);
+
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+        assertThat(cluster.deltaReadCount).isZero();
+    }
+
+    @Test
+    void computesEveryRowAgainUnderOtherScorers() {
+        screenAll();
+        cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(7L, _ -> 1_234));
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .setScorerDigest(7)
+                .build());
+
+        ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
+
+        assertThat(TestCluster.decodeRows(result))
+                .hasSameSizeAs(SCANS)
+                .extracting(RowVerdict::getScoresList)
+                .containsOnly(List.of(1_234));
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+    }
+
+    @Test
+    void keepsNoFailure() {
+        cluster.beforeScoring = (scan, _) -> {
+            if (scan.id().equals("5")) {
+                throw new IllegalStateException("injected failure");
+            }
+        };
+        long listingId = cluster.submit(
+                Request.newBuilder().setSweep(TestCluster.createSweep().setListFailedRows(true)), 5_000);
+        long strictId = cluster.sweep(6_000);
+
+        assertThat(cluster.await(listingId).getResult().getFailedRowsList()).hasSize(1);
+        assertThat(cluster.await(strictId).getFailure().getCode()).isEqualTo("SCORER_FAILED");
+
+        cluster.beforeScoring = (_, _) -> {};
+        cluster.scheduler.runFor(Duration.ofMinutes(10));
+        assertThat(sweepAt(1).getTrace().getReuse().getCachedRowCount()).isEqualTo(SCANS.size() - 1);
+    }
+
+    @Test
+    void replicasScoreWhileFewRowsHit() {
+        startCluster(2_000);
+        screenAll();
+        sweepAt(1);
+
+        assertThat(sweepAt(1).getTrace().getAttemptsList())
+                .extracting(QueryTrace.Attempt::getOperator)
+                .contains("read_score");
+    }
+
+    private void assertJoinsAgainAt(long version) {
+        screenAll();
+
+        QueryTrace.Reuse reuse = sweepAt(version).getTrace().getReuse();
+
+        assertThat(scoredRowCount).isZero();
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+        assertThat(reuse.getScoreHitCount()).isEqualTo(SCANS.size());
+    }
+
+    /** Fills the cache under version 1, and resets the counts of computed rows. */
+    private void screenAll() {
+        assertExactResult(cluster.await(cluster.screen(SCANS, 5_000)), SCANS, 1);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        scoredRowCount = 0;
+        joinedRowCount = 0;
+    }
+
+    private ResultSummary sweepAt(long version) {
+        cluster.activeVersion = version;
+        return assertExactResult(cluster.await(cluster.sweep(5_000)), SCANS, version);
+    }
+
+    private int readMetric(String name) {
+        return cluster.coordinatorNode
+                .getContext()
+                .metrics()
+                .takeSnapshot()
+                .get(name)
+                .intValue();
+    }
+}

@@ -1,0 +1,109 @@
+package io.shunt.query.reuse;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.query.reuse.RowResult.VersionedMatch;
+import io.shunt.rules.DeltaIndex;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of one event of one pipeline whose cached verdicts one delta brings to the pipeline's version, off the event loop. */
+final class RebaseBatch<R> {
+    private final ResultReuse reuse;
+    private final ReuseSession<R> session;
+    private final DeltaCache.Entry delta;
+    private final Snapshot target;
+    private final List<R> rows = new ArrayList<>();
+    private final List<ByteString> payloads = new ArrayList<>();
+    private final List<RowResult> cachedResults = new ArrayList<>();
+    private final Cancellable timeout;
+    private State state = State.COLLECTING;
+
+    private enum State {
+        COLLECTING,
+        WAITING_FOR_DELTA,
+        STARTED
+    }
+
+    RebaseBatch(ResultReuse reuse, ReuseSession<R> session, DeltaCache.Entry delta) {
+        this.reuse = reuse;
+        this.session = session;
+        this.delta = delta;
+        this.target = session.pipeline.getSnapshot();
+        // A silent catalog must leave time to join again.
+        long remainingNanos = session.pipeline.getDeadlineNanos() - reuse.loop.nanoTime();
+        timeout = reuse.loop.schedule(reuse.config.getStepNanos(remainingNanos), this::start);
+        reuse.loop.execute(() -> {
+            if (state == State.COLLECTING) {
+                state = State.WAITING_FOR_DELTA;
+                delta.runWhenLoaded(this::start);
+            }
+        });
+    }
+
+    boolean canAdd(DeltaCache.Entry otherDelta, Snapshot otherTarget) {
+        return state == State.COLLECTING && delta.equals(otherDelta) && target.equals(otherTarget);
+    }
+
+    void addRow(R row, RowResult cachedResult) {
+        rows.add(row);
+        payloads.add(session.pipeline.getPayload(row));
+        cachedResults.add(cachedResult);
+    }
+
+    private void start() {
+        if (state == State.STARTED) {
+            return;
+        }
+        state = State.STARTED;
+        timeout.cancel();
+        DeltaIndex index = delta.findIndex();
+        session.pipeline.runStep(() -> {
+            if (index == null) {
+                commitResults(dropVerdicts());
+            } else {
+                reuse.deltas.service.runInBackground(
+                        () -> rebaseRows(index),
+                        results -> session.pipeline.runStep(() -> commitResults(results)),
+                        _ -> session.pipeline.runStep(() -> commitResults(dropVerdicts())));
+            }
+        });
+    }
+
+    private List<RowResult> dropVerdicts() {
+        return cachedResults.stream()
+                .map(result -> new RowResult(result.scores(), null))
+                .toList();
+    }
+
+    /** Runs in the background. */
+    private List<RowResult> rebaseRows(DeltaIndex index) {
+        var parser = new ScanParser();
+        List<RowResult> results = new ArrayList<>(rows.size());
+        double costFactorSum = 0;
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            ScanFields scan = parser.locateFields(payloads.get(rowIndex));
+            costFactorSum += scan.getCostFactor();
+            int[] scores = cachedResults.get(rowIndex).scores();
+            VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
+            List<DeltaIndex.Form> forms = index.findForms(scan, scores);
+            DeltaIndex.CountedMatch match = forms.isEmpty()
+                    ? verdict.match()
+                    : verdict.match().translate(forms, verdict.snapshot().ruleVersion(), target.ruleVersion());
+            results.add(RowResult.create(scores, target, match));
+        }
+        reuse.deltas.service.burnJoinCost(costFactorSum * delta.getCatalogShare());
+        return results;
+    }
+
+    private void commitResults(List<RowResult> results) {
+        for (int index = 0; index < rows.size(); index++) {
+            session.onRebased(rows.get(index), target, results.get(index));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.shunt.query.reuse;
+
+import io.shunt.api.RowKey;
+import io.shunt.query.plan.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The most recently computed results, by row key and scorer digest. New ones go into the newest generation, and the
+ * oldest generation is evicted whole, so no operation rehashes rows or maintains an order of use.
+ */
+final class ResultCache {
+    /** An eviction removes this share of the rows, and a miss probes as many tables. */
+    private static final int GENERATION_COUNT = 8;
+
+    /** A coordinator with few rows takes little memory. Each further generation is 4 times as long, up to the limit. */
+    private static final int FIRST_LENGTH = 1 << 14;
+
+    /** Newest first. */
+    private final List<CacheGeneration> generations = new ArrayList<>();
+
+    private final int maxLength;
+    private final long maxVerdictBytes;
+
+    /** A quarter of {@code maxBytes} is for the distinct verdicts. */
+    ResultCache(long maxBytes) {
+        maxVerdictBytes = Math.max(1, maxBytes / GENERATION_COUNT / 4);
+        maxLength = Math.toIntExact(3 * maxVerdictBytes / Integer.BYTES);
+    }
+
+    /** Returns the row's result under the scorers of {@code snapshot}. Its verdict may have another rule version. */
+    @Nullable
+    RowResult findResult(RowKey key, Snapshot snapshot) {
+        long keyHigh = combineKey(key, snapshot);
+        int scorerCount = snapshot.scorerNames().size();
+        for (int index = 0; index < generations.size(); index++) {
+            RowResult result = generations.get(index).findResult(keyHigh, key.low(), scorerCount);
+            if (result != null) {
+                return result;
+            }
+        }
+        return null;
+    }
+
+    /** Keeps {@code result}, whose scores are from the scorers of {@code snapshot}. */
+    void putResult(RowKey key, Snapshot snapshot, RowResult result) {
+        int scorerCount = result.scores().length;
+        if (generations.isEmpty() || !generations.getFirst().hasCapacity(scorerCount)) {
+            addGeneration(scorerCount);
+        }
+        generations.getFirst().putResult(combineKey(key, snapshot), key.low(), result);
+    }
+
+    /** A row key is a cryptographic hash, so two combined keys collide as rarely as two row keys. */
+    private static long combineKey(RowKey key, Snapshot snapshot) {
+        return key.high() ^ snapshot.scorerDigest();
+    }
+
+    private void addGeneration(int scorerCount) {
+        long grownLength = generations.isEmpty()
+                ? FIRST_LENGTH
+                : 4L * generations.getFirst().getSlots().length;
+        int length = Math.max(CacheGeneration.getMinLength(scorerCount), (int) Math.min(grownLength, maxLength));
+        int[] slots = generations.size() == GENERATION_COUNT
+                ? generations.removeLast().getSlots()
+                : new int[0];
+        if (slots.length == length) {
+            // A new array would be copied to the old generation, and be garbage there until a full collection.
+            Arrays.fill(slots, 0);
+        } else {
+            slots = new int[length];
+        }
+        generations.addFirst(new CacheGeneration(slots, scorerCount, maxVerdictBytes));
+    }
+
+    boolean isEmpty() {
+        return generations.isEmpty();
+    }
+
+    /** A row counts once for each generation that has it. */
+    long countRows() {
+        return generations.stream().mapToLong(CacheGeneration::getRowCount).sum();
+    }
+
+    long sumHeapBytes() {
+        return generations.stream().mapToLong(CacheGeneration::getHeapBytes).sum();
+    }
+}

@@ -1,0 +1,44 @@
+package io.shunt.query.reuse;
+
+import com.google.protobuf.ByteString;
+import io.shunt.api.RowKey;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.DeltaIndex;
+
+/** What a {@link ReuseSession} needs of its pipeline, whose rows have the type {@code R}. */
+public interface ReusingPipeline<R> {
+    /** A rebase changes its rule version, but never its scorers. */
+    Snapshot getSnapshot();
+
+    long getDeadlineNanos();
+
+    RowKey getKey(R row);
+
+    ByteString getPayload(R row);
+
+    /** Returns whether the row needs only its join. */
+    boolean isScored(R row);
+
+    /** Returns the row's own array, which later stages may modify. */
+    int[] getScores(R row);
+
+    /** Returns whether the row waits for a worker. */
+    boolean isQueued(R row);
+
+    boolean isParked(R row);
+
+    /** Takes a new or queued row out of the pipeline's work, until {@link #resumeRow} or {@link #finishRow}. */
+    void parkRow(R row);
+
+    /** Has the pipeline compute a parked row itself. */
+    void resumeRow(R row);
+
+    /** Queues a new or parked row for its join, with those of {@code scores} that it lacks. */
+    void skipScoring(R row, int[] scores);
+
+    /** Finishes a new or parked row. {@code match} was computed from {@code scores} under {@link #getSnapshot}. */
+    void finishRow(R row, int[] scores, DeltaIndex.CountedMatch match);
+
+    /** Applies one event, unless the pipeline has closed. An exception fails this pipeline and no other. */
+    void runStep(Runnable step);
+}
