@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.Collections;
@@ -105,7 +106,13 @@ class ResultCacheTest {
     }
 
     private static Snapshot createSnapshot(long ruleVersion, long scorerDigest, int scorerCount) {
-        return new Snapshot(ruleVersion, ByteString.EMPTY, 4, scorerDigest, Collections.nCopies(scorerCount, "risk"));
+        return new Snapshot(
+                ruleVersion,
+                ByteString.EMPTY,
+                4,
+                scorerDigest,
+                Collections.nCopies(scorerCount, "risk"),
+                ScorerSet.NONE);
     }
 
     private static RowResult createResult(Snapshot snapshot, int score, String ruleId) {
