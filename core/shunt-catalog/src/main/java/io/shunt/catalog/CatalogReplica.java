@@ -204,9 +204,7 @@ public final class CatalogReplica implements Component {
                 }
             }
             default -> {
-                if (envelope.getWitness().hasSurveyReply()) {
-                    recovery.onSurveyReply(sender.getId(), envelope.getWitness().getSurveyReply());
-                }
+                recovery.onMessage(sender.getId(), envelope.getWitness());
                 exchange.onMessage(sender, message);
                 subscription.onMessage(sender, envelope, delayNanos);
                 announceToLaggingWitness(sender, envelope.getWitness().getReply());

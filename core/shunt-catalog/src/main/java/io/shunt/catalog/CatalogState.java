@@ -14,6 +14,7 @@ import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.CatalogStateId;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.StateRelation;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
@@ -219,6 +220,15 @@ public record CatalogState(
         return restoring ? 0 : headVersion;
     }
 
+    /** Returns what a witness records of the versions. */
+    public HistoryHead getHistoryHead() {
+        long version = getPublishedVersion();
+        return HistoryHead.newBuilder()
+                .setGenerationNumber(topology.getGeneration().getNumber())
+                .setId(VersionId.newBuilder().setVersion(version).setContentHash(getContentHash(version)))
+                .build();
+    }
+
     /** Includes the topology only if it is newer than {@code receiverEpoch}. */
     CatalogPosition getPosition(long receiverEpoch) {
         CatalogPosition.Builder position = CatalogPosition.newBuilder()
@@ -364,8 +374,17 @@ public record CatalogState(
         return state;
     }
 
-    /** Returns the first state of the generation of {@code nextTopology}, with the versions of this one. */
-    public CatalogState createSeed(ClusterState nextTopology) {
+    /** Returns the first state of the generation that this sealed state names. */
+    CatalogState createSealSeed() {
+        return createSeed(topology, recentChanges);
+    }
+
+    /** Returns the first state of the recovered generation of {@code nextTopology}, with the versions of this one. */
+    public CatalogState createRecoverySeed(ClusterState nextTopology) {
+        return createSeed(nextTopology, RecentTopologyChanges.createAfterRecovery(nextTopology.getEpoch()));
+    }
+
+    private CatalogState createSeed(ClusterState nextTopology, RecentTopologyChanges changes) {
         return new CatalogState(
                 history,
                 headVersion,
@@ -373,7 +392,7 @@ public record CatalogState(
                 restoring,
                 nextTopology,
                 identifyTopology(nextTopology).getTopologyHash(),
-                recentChanges,
+                changes,
                 0,
                 false);
     }

@@ -5,10 +5,8 @@ import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CompiledDelta;
-import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.SnapshotHeader;
 import io.shunt.protocol.wire.StoredVersion;
-import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessRequest;
 import java.util.AbstractList;
 import java.util.List;
@@ -58,14 +56,9 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     @Override
     public WitnessRequest.Builder createWitnessRequest() {
         CatalogState current = state;
-        long version = current.getPublishedVersion();
         return WitnessRequest.newBuilder()
                 .setEpoch(current.topology().getEpoch())
-                .setHead(HistoryHead.newBuilder()
-                        .setGenerationNumber(current.topology().getGeneration().getNumber())
-                        .setId(VersionId.newBuilder()
-                                .setVersion(version)
-                                .setContentHash(current.getContentHash(version))));
+                .setHead(current.getHistoryHead());
     }
 
     @Override

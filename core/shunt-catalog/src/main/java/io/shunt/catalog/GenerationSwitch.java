@@ -99,7 +99,7 @@ public final class GenerationSwitch {
     void followSeal() {
         CatalogState state = stateMachine.getState();
         if (state.isSealed() && !isSwitching && exclusionReason == null) {
-            enterGeneration(describePosition(state), state.createSeed(state.topology()), () -> {});
+            enterGeneration(describePosition(state), state.createSealSeed(), () -> {});
         }
     }
 
@@ -167,7 +167,7 @@ public final class GenerationSwitch {
             boolean hasSeal = stored.topology()
                     .getGeneration()
                     .equals(position.getTopology().getGeneration());
-            enterGeneration(position, hasSeal ? stored.createSeed(stored.topology()) : null, () -> {});
+            enterGeneration(position, hasSeal ? stored.createSealSeed() : null, () -> {});
         });
     }
 

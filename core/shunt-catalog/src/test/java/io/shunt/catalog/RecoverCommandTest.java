@@ -8,21 +8,29 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.HistoryHead;
+import io.shunt.protocol.wire.LostStateReport;
 import io.shunt.protocol.wire.RecoveryResult;
+import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,7 +160,7 @@ class RecoverCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 100, 205, 300, 450, 1_000})
+    @ValueSource(ints = {0, 1, 100, 205, 300, 450, 650, 850, 1_000})
     void concurrentRecoveriesAndChangesLoseNoAcknowledgedRule(int delayMillis) {
         CompletableFuture<RecoveryResult> first = cluster.startRecovery("catalog-0", null);
         cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
@@ -184,6 +192,203 @@ class RecoverCommandTest {
         cluster.restartOnLog(oldDisk, List.of());
 
         assertThat(recoverCatalog().getFailure().getMessage()).contains("up to version=2");
+    }
+
+    @Test
+    void versionThatARecoveryServedSurvivesASecondRecoveryFromAnotherLog() {
+        List<ByteString> shorterDisk = List.copyOf(cluster.log.commands);
+        Cancellable loss = cluster.network.drop(
+                (_, _, envelope) -> envelope.getWitness().getRequest().hasHead());
+        var _ = cluster.startCall(TestCluster.createUpsert("unrecorded"));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        cluster.restart("coordinator-0");
+
+        assertThat(recoverCatalog().getVersion()).isEqualTo(3);
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(3);
+        cluster.restartOnLog(shorterDisk, List.of());
+        loss.cancel();
+
+        assertThat(recoverCatalog().getFailure().getMessage()).contains("up to version=3");
+    }
+
+    @Test
+    void tokensOfAForcedRecoverySurviveTheLossOfItsLog() {
+        // The other nodes learn no topology from the recovered replicas.
+        Cancellable loss =
+                cluster.network.drop((_, _, envelope) -> envelope.getCatalog().hasAnnouncement());
+        assertThat(cluster.await(cluster.startRecovery("catalog-0", NEW_GRANT)).hasFailure())
+                .isFalse();
+        loss.cancel();
+
+        cluster.restartOnLog(List.of(), List.of());
+
+        assertThat(pinTopology().getState().getTokensList()).containsExactly(NEW_GRANT);
+    }
+
+    @Test
+    void recoveryThatTheWitnessesDoNotRecordHasAnUnknownOutcomeAndCanBeRepeated() {
+        Cancellable loss = cluster.network.drop(
+                (_, receiverId, envelope) -> envelope.getWitness().hasSeedRecord() && INTAKE_IDS.contains(receiverId));
+
+        assertThat(recoverCatalog().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
+        assertThat(cluster.log.generationByNodeId).isEmpty();
+
+        loss.cancel();
+        assertThat(recoverCatalog().getVersion()).isEqualTo(2);
+        assertThat(listRuleIds()).containsExactly("coral", "ivory");
+    }
+
+    @Test
+    void forcedRecoveryReturnsOnlyWhenNoLeaseAcceptsAnEarlierToken() {
+        var _ = cluster.network.drop(
+                (_, _, envelope) -> envelope.getCatalog().hasPinReply() && !cluster.log.generationByNodeId.isEmpty());
+
+        cluster.await(cluster.startRecovery("catalog-0", NEW_GRANT));
+
+        assertThat(cluster.clientById.values()).noneMatch(CatalogClient::hasTokenLease);
+    }
+
+    @Test
+    void revocationThatTheRecoveryDiscardedIsNotAcknowledged() {
+        TokenGrant leaked = TestCluster.createGrant("leaked", TokenRole.CONTROLLER);
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setCreateToken(leaked).build());
+        cluster.log.onUncommitted = cluster.getLog(0).uncommittedCommands::add;
+        CompletableFuture<CatalogResponse> response = cluster.startCall(
+                CatalogRequest.newBuilder().setRevokeToken("leaked").build());
+        cluster.runUntil(() -> !cluster.getLog(0).uncommittedCommands.isEmpty());
+
+        var _ = recoverCatalog();
+        cluster.log.onUncommitted = null;
+
+        assertThat(cluster.await(response).getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("leaked").build());
+        assertThat(pinTopology().getState().getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    @Test
+    void forcedRecoveryOnAClockThatIsBehindExceedsTheLostNumbersAndRefusesEarlierSweeps() {
+        cluster.forceRecovery(NEW_GRANT);
+        long lostVersion = cluster.upsert("jade");
+        cluster.witnessStoreById.clear();
+        cluster.restartOnLog(oldDisk, List.of());
+        long lostAtMillis = cluster.getLoop("catalog-0").wallTimeMillis();
+        cluster.getLoop("catalog-0").stepWallClock(-Duration.ofDays(400).toMillis());
+
+        assertThat(cluster.forceRecovery(NEW_GRANT)).isGreaterThan(lostVersion);
+        assertThatThrownBy(() -> pinTopology().checkStationsKnown(Instant.ofEpochMilli(lostAtMillis - 1), lostAtMillis))
+                .hasMessageContaining("accept-loss");
+    }
+
+    @Test
+    void forcedRecoveryExceedsTheRecordedNumbersAlthoughEveryClockIsBehindThem() {
+        stepClocks(Duration.ofHours(1));
+        cluster.forceRecovery(NEW_GRANT);
+        long lostVersion = cluster.upsert("jade");
+        cluster.restartOnLog(oldDisk, List.of());
+
+        assertThat(cluster.forceRecovery(NEW_GRANT)).isGreaterThan(lostVersion);
+        assertThat(cluster.upsert("amber")).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void forcedRecoveriesFromOneDiskUseOtherNumbersAlthoughEveryClockIsBehindItAndEveryWitnessIsEmpty() {
+        stepClocks(Duration.ofHours(1));
+        cluster.forceRecovery(NEW_GRANT);
+        ScriptedLog.Generation disk = cluster.log.generationByNodeId.get("catalog-0");
+        List<Long> versions = new ArrayList<>();
+
+        for (int count = 0; count < 2; count++) {
+            cluster.nodeById.values().forEach(SimulatedNode::crash);
+            cluster.witnessStoreById.clear();
+            cluster.log.generationByNodeId.replaceAll((_, _) -> disk);
+            List.copyOf(cluster.nodeById.keySet()).forEach(cluster::start);
+            cluster.scheduler.runFor(Duration.ofSeconds(1));
+            versions.add(cluster.forceRecovery(NEW_GRANT));
+        }
+
+        assertThat(versions).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void restoreSkipsTheNumbersAfterABackupThatIsAheadOfEveryClock() {
+        stepClocks(Duration.ofHours(1));
+        cluster.forceRecovery(NEW_GRANT);
+        ByteString backup = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                        .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                        .build())
+                .getPayload();
+        long lostVersion = cluster.upsert("jade");
+        cluster.witnessStoreById.clear();
+        cluster.restartOnLog(List.of(), List.of());
+        cluster.forceRecovery(NEW_GRANT);
+
+        CatalogResponse response = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setRestoreBackupPage(RestoreOptions.getDefaultInstance())
+                .setPayload(backup)
+                .build());
+
+        assertThat(response.getVersion()).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void restoreAcceptsAFloorFromAfterAForcedRecovery() {
+        ByteString backup = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                        .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                        .build())
+                .getPayload();
+        long lostVersion = cluster.forceRecovery(TestCluster.ADMIN);
+        cluster.witnessStoreById.clear();
+        cluster.restartOnLog(List.of(), List.of());
+
+        CatalogResponse response = cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setRestoreBackupPage(
+                        RestoreOptions.newBuilder().setVersionFloor(lostVersion).setNewToken(NEW_GRANT))
+                .setPayload(backup)
+                .build());
+
+        assertThat(response.getVersion()).isGreaterThan(lostVersion);
+    }
+
+    @Test
+    void numberThatAWitnessRecordedWithOtherRulesBecomesUnreadable() {
+        cluster.restartOnLog(
+                Stream.concat(oldDisk.stream(), Stream.of(uncommittedVersion)).toList(), List.of());
+
+        cluster.forceRecovery(NEW_GRANT);
+
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setGetRules(GetRules.newBuilder().setVersion(2))
+                        .build(),
+                ErrorCode.INVALID_ARGUMENT,
+                "version=2 was lost");
+        assertThat(listRuleIds()).containsExactly("ivory", "uncommitted");
+    }
+
+    @Test
+    void lateHaltOfTheEarlierGenerationDoesNotStopTheRecoveredOne() {
+        Cancellable delay =
+                cluster.network.hold((_, _, envelope) -> envelope.getWitness().hasLostStateReport());
+        Envelope report = Envelope.newBuilder()
+                .setWitness(WitnessMessage.newBuilder()
+                        .setLostStateReport(LostStateReport.newBuilder().setReason("old")))
+                .build();
+        cluster.getLoop("catalog-1")
+                .execute(() ->
+                        cluster.nodeById.get("catalog-1").getPeer("catalog-0").send(report));
+        var _ = recoverCatalog();
+
+        delay.cancel();
+
+        assertThat(cluster.upsert("jade")).isEqualTo(1_003);
+    }
+
+    /** Lasts until a node restarts. */
+    private void stepClocks(Duration offset) {
+        cluster.nodeById.values().forEach(node -> node.getLoop().stepWallClock(offset.toMillis()));
     }
 
     private RecoveryResult recoverCatalog() {

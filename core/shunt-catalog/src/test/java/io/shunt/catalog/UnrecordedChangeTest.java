@@ -189,6 +189,56 @@ class UnrecordedChangeTest {
                 .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
     }
 
+    /** The leader's first request has its newer head, which replaces the node's. */
+    @Test
+    void lateNodeStopsOldDisksThatHavePassedItsVersionUntilAForcedRecovery() {
+        startCluster(3);
+        serveFromOldDisks(() -> cluster.upsert("coral"));
+        List.of("jade", "amber").forEach(cluster::upsert);
+
+        startLateNode();
+
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
+        assertThat(cluster.forceRecovery(TestCluster.ADMIN)).isLessThan(cluster.upsert("next"));
+    }
+
+    @Test
+    void lateNodeStopsOldDisksThatRepeatedOnlyItsNewestRevocation() {
+        startCluster(3);
+        List<String> names = List.of("jade", "coral");
+        names.forEach(name -> cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setCreateToken(TestCluster.createGrant(name, TokenRole.MONITOR))
+                .build()));
+        serveFromOldDisks(() -> names.forEach(this::revokeToken));
+        cluster.callSuccessfully(CREATE_TOKEN);
+        revokeToken("coral");
+
+        startLateNode();
+
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
+    }
+
+    @Test
+    void lateNodeOfALostGenerationStopsAForcedCatalogUntilItsRecordIsDiscarded() {
+        startCluster(3);
+        cluster.getLoop("catalog-0").stepWallClock(Duration.ofHours(1).toMillis());
+        serveFromOldDisks(() -> cluster.forceRecovery(TestCluster.ADMIN));
+        long version = cluster.forceRecovery(TestCluster.ADMIN);
+
+        startLateNode();
+        assertThat(cluster.replicaById.values())
+                .map(CatalogReplica::getUnreadyReason)
+                .allMatch(reason -> reason != null && reason.contains("which intake-0 has seen"));
+
+        cluster.witnessStoreById.remove("intake-0");
+        List.of("intake-0", "catalog-0", "catalog-1", "catalog-2").forEach(cluster::restart);
+        assertThat(cluster.upsert("next")).isEqualTo(version + 1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaderThatIsOnlyBehindKeepsServing(boolean isDeposed) {
@@ -223,6 +273,27 @@ class UnrecordedChangeTest {
     private void startCluster(int replicaCount) {
         cluster = new TestCluster(replicaCount, 1);
         cluster.upsert("ivory");
+    }
+
+    /** Only intake-0, which stays down, keeps its record of {@code changes}. */
+    private void serveFromOldDisks(Runnable changes) {
+        List<ByteString> disk = List.copyOf(cluster.log.commands);
+        changes.run();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        crashNodes(List.copyOf(cluster.nodeById.keySet()));
+        cluster.witnessStoreById.keySet().retainAll(List.of("intake-0"));
+        cluster.log.refreshesWitnesses = true;
+        cluster.restartOnLog(disk, List.of("intake-0"));
+    }
+
+    private void startLateNode() {
+        cluster.start("intake-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+    }
+
+    private void revokeToken(String name) {
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken(name).build());
     }
 
     /** As the log does on each new connection. */

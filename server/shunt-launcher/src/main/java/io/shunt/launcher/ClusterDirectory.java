@@ -117,15 +117,22 @@ public final class ClusterDirectory {
                 .toList());
     }
 
+    /** Gives a token to a directory that {@code cluster init} prepared, before its first node starts. The caller holds the lock. */
+    void createFirstToken() throws IOException {
+        if (getConfig().localTokens().isEmpty() && Files.notExists(root.resolve("data"))) {
+            replaceToken(Tokens.generateToken());
+        }
+    }
+
     void replaceToken(String token) throws IOException {
         DurableFiles.replace(file.getAdminTokenFile(), token + "\n");
-        saveConfig(reloadConfig().withTokens(List.of(TokenConfig.createAdmin(token))));
+        saveConfig(reloadConfig().withLocalTokens(List.of(TokenConfig.createAdmin(token))));
     }
 
     /** Returns the file with a new token, if the cluster file would otherwise have no operator. */
     @Nullable
     Path removeToken(String name) throws IOException {
-        List<TokenConfig> tokens = new ArrayList<>(reloadConfig().tokens());
+        List<TokenConfig> tokens = new ArrayList<>(reloadConfig().localTokens());
         if (!tokens.removeIf(token -> token.name().equals(name))) {
             return null;
         }
@@ -137,7 +144,7 @@ public final class ClusterDirectory {
             DurableFiles.replace(tokenFile, token + "\n");
             tokens.add(TokenConfig.fromToken("recovery", token, TokenConfig.ADMIN_ROLES));
         }
-        saveConfig(getConfig().withTokens(tokens));
+        saveConfig(getConfig().withLocalTokens(tokens));
         return tokenFile;
     }
 

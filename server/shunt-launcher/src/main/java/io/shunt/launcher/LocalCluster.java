@@ -63,6 +63,7 @@ public final class LocalCluster implements AutoCloseable {
                 nodeIds.stream().map(directory.getConfig()::getMember).toList();
         var commandLine = new NodeCommandLine(options.mainClass());
         return FileLocks.callLocked(directory.getLockFile(), () -> {
+            directory.createFirstToken();
             Map<String, ProcessFile.Entry> entries = readEntries();
             List<String> startedIds = new ArrayList<>();
             try {

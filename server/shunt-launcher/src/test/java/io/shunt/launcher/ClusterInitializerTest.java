@@ -51,7 +51,7 @@ class ClusterInitializerTest {
         assertThat(file.path()).content().startsWith(FILE);
         assertThat(file.config().replicaGroups())
                 .containsExactly(new GroupConfig(0, List.of("intake-0"), List.of("intake-0"), 1, 1));
-        assertThat(file.config().tokens()).isEmpty();
+        assertThat(file.config().localTokens()).isEmpty();
         for (String name : List.of("cluster.secret", "ca.key", "front.key")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(
                             file.getSecretsDirectory().resolve(name))))
@@ -74,7 +74,7 @@ class ClusterInitializerTest {
         ClusterFile second = ClusterInitializer.initialize(path, null);
 
         assertThat(second.config().replicaGroups()).isEqualTo(first.config().replicaGroups());
-        assertThat(second.config().tokens()).isEqualTo(first.config().tokens());
+
         assertThat(second.getSecretsDirectory().resolve("intake-0.key")).hasContent(firstKey);
         assertThat(second.getSecretsDirectory().resolve("intake-1.pem")).exists();
     }

@@ -141,9 +141,7 @@ public final class ClusterCommand {
                         file.config().replicaGroups().size());
         getOut().println("Secrets: " + file.getSecretsDirectory());
         getOut().println(
-                        file.config().tokens().isEmpty()
-                                ? "At its first start, the catalog's leader writes the admin token to catalog/recovery.token in its data directory"
-                                : "The file's tokens apply at each first start, even if they were revoked. Delete them from it once the cluster runs");
+                        "At its first start, the catalog's leader writes the admin token to catalog/recovery.token in its data directory");
         getOut().printf(
                         "For the first start only: %s. Change them later with: shunt cluster set%n",
                         ClusterSetting.formatValues(file.config().toClusterState()));

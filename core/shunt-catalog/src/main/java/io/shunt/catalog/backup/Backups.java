@@ -36,8 +36,8 @@ public final class Backups {
     private static final int TARGET_PAGE_BYTES = 4 << 20;
     private static final int FIRST_CHECKSUM_FORMAT_VERSION = 3;
 
-    /** Far below the largest integer that JSON readers represent exactly. */
-    private static final long MAX_SKIPPED_VERSION_COUNT = 1_000_000_000_000L;
+    /** Above the numbers that a forced recovery takes from the clock, and far below the largest integer that JSON readers represent exactly. */
+    private static final long MAX_SKIPPED_VERSION_COUNT = 10_000_000_000_000L;
 
     private Backups() {}
 

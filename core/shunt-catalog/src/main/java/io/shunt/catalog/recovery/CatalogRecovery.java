@@ -1,5 +1,6 @@
 package io.shunt.catalog.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -11,12 +12,14 @@ import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,8 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts a generation from this replica's log alone. An attempt surveys the witnesses, obtains the generation from most of them,
- * which then refuse earlier ones, and seeds its log. The operator requests it, or the leader of an empty catalog, which cannot
- * tell its first start from the loss of every disk. See models/generation.pml and journal/decisions/catalog-generations.md.
+ * which then refuse earlier ones, stores its seed on most of them, and only then starts its log. The operator requests it, or the
+ * leader of an empty catalog, which cannot tell its first start from the loss of every disk. See models/generation.pml and journal/decisions/catalog-generations.md.
  */
 public final class CatalogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
@@ -50,8 +53,10 @@ public final class CatalogRecovery {
         SURVEYING,
         /** Obtains the generation, with each witness's final record of the earlier ones. */
         PROMISING,
-        /** Writes the first state. */
-        STARTING
+        /** Stores the seed on the witnesses, so that a later recovery keeps its versions and tokens. */
+        RECORDING,
+        /** Reads the log, or writes the first state. */
+        WAITING_FOR_DISK
     }
 
     public CatalogRecovery(
@@ -110,9 +115,9 @@ public final class CatalogRecovery {
                 .formatted(attempt.describeSilentNodes());
     }
 
-    public void onSurveyReply(String nodeId, WitnessRecord record) {
+    public void onMessage(String nodeId, WitnessMessage message) {
         if (attempt != null) {
-            attempt.survey.onReply(nodeId, record);
+            attempt.survey.onMessage(nodeId, message);
         }
     }
 
@@ -134,6 +139,7 @@ public final class CatalogRecovery {
         private final long logGenerationNumber = generations.getGeneration().getNumber();
         private Phase phase = Phase.SURVEYING;
         private CatalogGeneration generation = CatalogGeneration.getDefaultInstance();
+        private @Nullable CatalogState seed;
 
         Attempt(LogContent content, @Nullable RecoveryRequest request, Consumer<RecoveryResult> onResult) {
             this.content = content;
@@ -144,27 +150,38 @@ public final class CatalogRecovery {
         }
 
         private void advancePhase() {
-            if (phase == Phase.STARTING) {
+            if (phase == Phase.WAITING_FOR_DISK || generations.isSwitching()) {
                 return;
             }
             if (isOvertaken()) {
                 finishAttempt(createRefusal(
-                        ErrorCode.VERSION_CONFLICT, "another replica has started a generation meanwhile"));
+                        seed == null ? ErrorCode.VERSION_CONFLICT : ErrorCode.OUTCOME_UNKNOWN,
+                        "another replica has started a generation meanwhile"));
                 return;
             }
             boolean hasAllAnswers = survey.listSilentIds().isEmpty();
             boolean hasTimedOut = survey.getSilenceNanos() >= STRAGGLER_TIMEOUT_NANOS;
-            if (phase == Phase.PROMISING) {
+            if (phase == Phase.RECORDING) {
+                if (survey.hasMajority(requireNonNull(seed).topology())
+                        && (newToken != null || survey.hasMajorityOfRecords())) {
+                    startGeneration(seed);
+                } else if (hasTimedOut) {
+                    finishAttempt(
+                            createRefusal(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "most nodes outside the catalog have not recorded the recovery; start them, and repeat it"));
+                }
+            } else if (phase == Phase.PROMISING) {
                 if (hasTimedOut || findMissingQuorum(content) == null) {
-                    phase = Phase.STARTING;
+                    phase = Phase.WAITING_FOR_DISK;
                     // The earlier generation may have committed more until the promises.
-                    generations.readLog(this::startGeneration);
+                    generations.readLog(this::recordSeed);
                 }
             } else if (request == null
                     && hasAllAnswers
                     && survey.getSummary().getTopology().getEpoch() == 0
                     && survey.getSummary().getGeneration().getNumber() == 0) {
-                phase = Phase.STARTING;
+                phase = Phase.WAITING_FOR_DISK;
                 firstTopology.commitTopology(
                         clusterFile.getState(), survey.getSummary().getHasUnrecordedHistory(), this::endAttempt);
             } else if (hasAllAnswers || hasTimedOut) {
@@ -177,44 +194,62 @@ public final class CatalogRecovery {
             }
         }
 
+        /** Promises also exclude a lower generation that has started since, so the attempt must continue past it. */
         private boolean isOvertaken() {
-            return generations.isSwitching() || generations.getGeneration().getNumber() != logGenerationNumber;
+            long number = generations.getGeneration().getNumber();
+            return phase == Phase.SURVEYING ? number != logGenerationNumber : number >= generation.getNumber();
         }
 
-        /** The witnesses of a forced recovery may have forgotten a generation, whose number the wall time exceeds. */
+        /** The witnesses of a forced recovery may have forgotten a generation. */
         private void requestPromises() {
             long highestNumber = Math.max(
                     logGenerationNumber, survey.getSummary().getGeneration().getNumber());
             generation = Generations.createRecoverySuccessor(
                     survey.hasMajorityOfRecords()
                             ? highestNumber
-                            : Math.max(highestNumber, context.loop().wallTimeMillis()),
+                            : Lineages.skipLostNumbers(
+                                    highestNumber,
+                                    survey.getMaxWallTimeMillis(),
+                                    context.loop().random()),
                     context.loop().random().nextLong());
             phase = Phase.PROMISING;
             survey.requestPromises(generation);
         }
 
-        private void startGeneration(LogContent finalContent) {
+        private void recordSeed(LogContent latestContent) {
+            // The log of a generation that has started meanwhile may still be empty.
+            LogContent finalContent = latestContent.stored().topology().getEpoch() == 0 ? content : latestContent;
             RecoveryResult refusal = findRefusal(finalContent);
-            if (isOvertaken()) {
+            if (isOvertaken() || generations.isSwitching()) {
                 phase = Phase.PROMISING;
             } else if (refusal != null) {
                 finishAttempt(refusal);
             } else {
-                CatalogState seed = new RecoveredState(finalContent, survey, clusterFile.getState())
-                        .createSeed(generation, newToken, context.loop().wallTimeMillis());
-                LOG.warn(
-                        "recovered the catalog up to version={}; the witnesses have seen version={}",
-                        seed.getPublishedVersion(),
-                        survey.getSummary().getHighestVersion());
-                survey.cancel();
-                generations.startGeneration(
-                        seed,
-                        () -> finishAttempt(RecoveryResult.newBuilder()
-                                .setGenerationNumber(generation.getNumber())
-                                .setVersion(seed.getPublishedVersion())
-                                .build()));
+                seed = new RecoveredState(finalContent, survey, clusterFile.getState())
+                        .createSeed(generation, newToken, context.loop().random());
+                phase = Phase.RECORDING;
+                survey.storeSeed(WitnessRecord.newBuilder()
+                        .setTopology(seed.topology())
+                        .setHead(seed.getHistoryHead())
+                        .build());
             }
+        }
+
+        private void startGeneration(CatalogState recordedSeed) {
+            LOG.warn(
+                    "recovered the catalog up to version={}; the witnesses have seen version={}",
+                    recordedSeed.getPublishedVersion(),
+                    survey.getSummary().getHighestVersion());
+            phase = Phase.WAITING_FOR_DISK;
+            survey.cancel();
+            RecoveryResult result = RecoveryResult.newBuilder()
+                    .setGenerationNumber(generation.getNumber())
+                    .setVersion(recordedSeed.getPublishedVersion())
+                    .build();
+            // A coordinator accepts the earlier tokens until its lease ends.
+            long delayNanos = newToken == null ? 0 : TokenLease.EXPIRY_WAIT_NANOS;
+            generations.startGeneration(
+                    recordedSeed, () -> context.loop().schedule(delayNanos, () -> finishAttempt(result)));
         }
 
         private @Nullable RecoveryResult findRefusal(LogContent logContent) {

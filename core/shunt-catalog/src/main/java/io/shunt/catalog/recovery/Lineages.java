@@ -7,11 +7,15 @@ import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
+import java.util.Random;
+import java.util.random.RandomGenerator;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 public final class Lineages {
     /** The last versions and epochs may be committed without a record on the witnesses, so a recovery skips this many more. */
     static final long SAFETY_MARGIN = 1_000;
+
+    private static final long MAX_RANDOM_JUMP = 1L << 32;
 
     /** The author of a version that a recovery published. No token can have this name. */
     public static final String RECOVERY_AUTHOR = "(recovery)";
@@ -46,6 +50,14 @@ public final class Lineages {
         topology.clearEmptyGroupIds();
     }
 
+    /**
+     * Returns a number above {@code knownNumber} that a history without any record has not used. No catalog creates a number each
+     * millisecond, so a right clock exceeds them all. If the clock is behind, a random jump at least avoids them.
+     */
+    static long skipLostNumbers(long knownNumber, long wallTimeMillis, RandomGenerator random) {
+        return wallTimeMillis > knownNumber ? wallTimeMillis : knownNumber + random.nextLong(MAX_RANDOM_JUMP);
+    }
+
     public static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {
         long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
         return VersionInfo.newBuilder()
@@ -72,6 +84,14 @@ public final class Lineages {
 
     private static void republishVersion(
             CatalogCommand.Builder command, VersionInfo head, String reason, long wallTimeMillis) {
+        CatalogLineage.Builder lineage = command.getTopologyBuilder().getLineageBuilder();
+        if (lineage.getVersionFloor() < head.getVersion()) {
+            // A backup can be ahead of the clocks of a forced recovery.
+            lineage.setVersionFloor(skipLostNumbers(
+                    head.getVersion() + SAFETY_MARGIN,
+                    wallTimeMillis,
+                    new Random(command.getTopology().getGeneration().getId())));
+        }
         VersionInfo.Builder info = createNextVersionInfo(head.getVersion(), command.getTopology())
                 .setAuthor(RECOVERY_AUTHOR)
                 .setComment("The rules of version %d. %s".formatted(head.getVersion(), reason))

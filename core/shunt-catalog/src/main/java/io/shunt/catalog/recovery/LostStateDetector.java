@@ -15,6 +15,8 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryHead;
+import io.shunt.protocol.wire.LostStateReport;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import java.util.List;
@@ -76,8 +78,10 @@ public final class LostStateDetector {
     }
 
     public void onMessage(Peer sender, WitnessMessage message) {
-        if (message.hasLostStateReason() && replicaIds.contains(sender.getId())) {
-            log.halt(message.getLostStateReason());
+        if (message.hasLostStateReport()
+                && replicaIds.contains(sender.getId())
+                && message.getLostStateReport().getGenerationNumber() == getGenerationNumber()) {
+            log.halt(message.getLostStateReport().getReason());
         } else if (message.hasReply()) {
             uncheckedReplyById.put(sender.getId(), message.getReply());
             compareRecords();
@@ -147,10 +151,23 @@ public final class LostStateDetector {
                         && !reply.getTopologyHash().equals(state.topologyHash()))) {
             return true;
         }
-        boolean lacksVersion = reply.getHead().getGenerationNumber() == generation.getNumber()
-                && !state.hasVersion(reply.getHead().getId());
         return recorded.equals(generation)
-                && (lacksVersion || RevokedTokens.lacksRevocation(state.topology(), reply.getRevokedTokenId()));
+                && (lacksVersion(reply.getHead())
+                        || lacksVersion(reply.getReplacedHead())
+                        || (reply.getRevokedTokenId() != 0
+                                && RevokedTokens.findLostRevocation(
+                                                state.topology(), List.of(reply.getRevokedTokenId()))
+                                        != 0));
+    }
+
+    private boolean lacksVersion(HistoryHead head) {
+        CatalogState state = stateMachine.getState();
+        return head.getGenerationNumber() == state.topology().getGeneration().getNumber()
+                && !state.hasVersion(head.getId());
+    }
+
+    private long getGenerationNumber() {
+        return log.getGeneration(stateMachine.getCatalogId()).getNumber();
     }
 
     private static String describeLoss(Map.Entry<String, WitnessReply> entry) {
@@ -163,7 +180,10 @@ public final class LostStateDetector {
 
     private void haltReplicas(String reason) {
         Envelope envelope = Envelope.newBuilder()
-                .setWitness(WitnessMessage.newBuilder().setLostStateReason(reason))
+                .setWitness(WitnessMessage.newBuilder()
+                        .setLostStateReport(LostStateReport.newBuilder()
+                                .setGenerationNumber(getGenerationNumber())
+                                .setReason(reason)))
                 .build();
         replicaIds.stream()
                 .filter(id -> !id.equals(context.nodeId()))

@@ -11,10 +11,13 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.wire.VersionId;
+import io.shunt.protocol.wire.VersionRange;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the first state of a recovered generation from one log's rule versions and the newest committed topology. */
@@ -72,7 +75,8 @@ final class RecoveredState {
     }
 
     /** @param newToken forces the recovery, and replaces every token */
-    CatalogState createSeed(CatalogGeneration generation, @Nullable TokenGrant newToken, long wallTimeMillis) {
+    CatalogState createSeed(CatalogGeneration generation, @Nullable TokenGrant newToken, RandomGenerator random) {
+        long wallTimeMillis = survey.getMaxWallTimeMillis();
         CatalogState committed = discardUnprovenVersions();
         ClusterState newest = summary.getTopology();
         // Running nodes keep the versions of their catalog id, so another history needs another id.
@@ -87,7 +91,8 @@ final class RecoveredState {
                 Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion()));
         topology.getLineageBuilder().setGenerationNumber(generation.getNumber());
         if (newToken != null) {
-            assumeLoss(topology, newToken, wallTimeMillis);
+            assumeLoss(topology, newToken, wallTimeMillis, random);
+            addAmbiguousVersions(topology, committed);
         } else {
             topology.getLineageBuilder().setAwaitsRestore(newest.getLineage().getAwaitsRestore());
         }
@@ -97,7 +102,7 @@ final class RecoveredState {
         }
         // The log may have lost the activation of an acknowledged version.
         CatalogState seed = committed
-                .createSeed(topology.build())
+                .createRecoverySeed(topology.build())
                 .apply(CatalogState.createCommand()
                         .setActivatedVersion(committed.getPublishedVersion())
                         .build());
@@ -124,13 +129,24 @@ final class RecoveredState {
                 : stored.discardVersions(unproven.getFirst().getInfo().getVersion());
     }
 
-    /** No catalog creates a version or an epoch each millisecond, so the wall time exceeds the numbers of every lost history. */
-    private void assumeLoss(ClusterState.Builder topology, TokenGrant newToken, long wallTimeMillis) {
+    /** If a witness has recorded other rules under a number of the log, any of its numbers may have two meanings. */
+    private void addAmbiguousVersions(ClusterState.Builder topology, CatalogState committed) {
+        List<VersionId> recorded = survey.listRecordedVersions();
+        if (recorded.stream().anyMatch(id -> committed.hasVersion(id.getVersion()) && !committed.hasVersion(id))) {
+
+            topology.addAmbiguousVersions(
+                    VersionRange.newBuilder().setFirstVersion(1).setLastVersion(committed.headVersion()));
+        }
+    }
+
+    private void assumeLoss(
+            ClusterState.Builder topology, TokenGrant newToken, long wallTimeMillis, RandomGenerator random) {
         RevokedTokens.revoke(topology, _ -> true);
-        topology.addTokens(newToken).setEpoch(Math.max(topology.getEpoch(), wallTimeMillis));
+        topology.addTokens(newToken).setEpoch(Lineages.skipLostNumbers(topology.getEpoch(), wallTimeMillis, random));
         topology.getLineageBuilder()
                 .setIsForced(true)
-                .setVersionFloor(Math.max(topology.getLineage().getVersionFloor(), wallTimeMillis))
+                .setVersionFloor(
+                        Lineages.skipLostNumbers(topology.getLineage().getVersionFloor(), wallTimeMillis, random))
                 .setStationsLostAtMillis(wallTimeMillis);
         ClusterState logTopology = log.stored().topology();
         if (!hasRecordedVersions() && !topology.getScorerNamesList().containsAll(logTopology.getScorerNamesList())) {

@@ -2,7 +2,10 @@ package io.shunt.catalog.recovery;
 
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.TokenGrant;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -38,10 +41,10 @@ public final class RevokedTokens {
         return grant.getTokenHash().asReadOnlyByteBuffer().getLong();
     }
 
-    /** Returns whether {@code topology} grants the token, and has never revoked it. */
-    public static boolean lacksRevocation(ClusterState topology, long revokedId) {
-        return revokedId != 0
-                && !topology.getRevokedTokenIdsList().contains(revokedId)
-                && listIds(topology.getTokensList()).contains(revokedId);
+    /** Returns one of {@code revokedIds} whose token {@code topology} grants and has never revoked, or 0. */
+    public static long findLostRevocation(ClusterState topology, Collection<Long> revokedIds) {
+        Set<Long> grantedIds = new HashSet<>(listIds(topology.getTokensList()));
+        topology.getRevokedTokenIdsList().forEach(grantedIds::remove);
+        return revokedIds.stream().filter(grantedIds::contains).findFirst().orElse(0L);
     }
 }

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the whole records of the witnesses for a recovery, and then their promises of its generation. It asks the nodes of the
- * cluster file and of the newest topology that it finds.
+ * The three rounds of a recovery with the witnesses: it collects their records, obtains their promises of its generation, and stores
+ * its seed on them. It asks the nodes of the cluster file and of the newest topology that it finds.
  */
 final class WitnessSurvey {
     private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -44,12 +44,17 @@ final class WitnessSurvey {
 
     private final Set<String> answeredIds = new HashSet<>();
     private final Set<String> idsWithRecord = new HashSet<>();
-    private final Set<String> promisedIds = new HashSet<>();
+    /** The nodes that have granted {@link #request}. */
+    private final Set<String> grantingIds = new HashSet<>();
+
     private final Set<Long> revokedTokenIds = new HashSet<>();
     private final Set<HistoryHead> heads = new HashSet<>();
     private final NavigableMap<Long, Long> epochByGenerationNumber = new TreeMap<>();
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
     private CatalogGeneration generation = CatalogGeneration.getDefaultInstance();
+    private WitnessMessage request =
+            WitnessMessage.newBuilder().setSurveyRequest(generation).build();
+    private long maxWallTimeMillis;
     private long lastAnswerNanos;
     private int retryCount;
     private Cancellable timer;
@@ -67,6 +72,11 @@ final class WitnessSurvey {
     /** Returns the maximum of each field. The topology may be the log's, and has epoch 0 if there is none. */
     WitnessRecord getSummary() {
         return summary.build();
+    }
+
+    /** Returns the time of the clock that is furthest ahead, so that one right clock suffices. */
+    long getMaxWallTimeMillis() {
+        return Math.max(maxWallTimeMillis, context.loop().wallTimeMillis());
     }
 
     long getSilenceNanos() {
@@ -111,7 +121,7 @@ final class WitnessSurvey {
     /** Returns whether a recorded topology is evidently no ancestor of the newest one. */
     boolean hasDivergentTopology() {
         ClusterState newest = summary.getTopology();
-        return revokedTokenIds.stream().anyMatch(id -> RevokedTokens.lacksRevocation(newest, id))
+        return RevokedTokens.findLostRevocation(newest, revokedTokenIds) != 0
                 || epochByGenerationNumber
                         .subMap(
                                 newest.getLineage().getGenerationNumber(),
@@ -125,7 +135,7 @@ final class WitnessSurvey {
         return idsWithRecord.contains(nodeId);
     }
 
-    /** Returns whether most witnesses of {@code topology} have answered, and have promised if they were asked to. */
+    /** Returns whether most witnesses of {@code topology} have granted the current round. */
     boolean hasMajority(ClusterState topology) {
         return isMajority(topology, _ -> true);
     }
@@ -136,17 +146,28 @@ final class WitnessSurvey {
     }
 
     private boolean isMajority(ClusterState topology, Predicate<String> isCounted) {
-        Set<String> ids = generation.getNumber() == 0 ? answeredIds : promisedIds;
+
         return 2
                         * listWitnesses(topology)
                                 .map(Member::getId)
-                                .filter(isCounted.and(ids::contains))
+                                .filter(isCounted.and(grantingIds::contains))
                                 .count()
                 > listWitnesses(topology).count();
     }
 
     void requestPromises(CatalogGeneration nextGeneration) {
         generation = nextGeneration;
+        startRound(WitnessMessage.newBuilder().setSurveyRequest(generation));
+    }
+
+    /** The summary no longer changes afterwards. */
+    void storeSeed(WitnessRecord seed) {
+        startRound(WitnessMessage.newBuilder().setSeedRecord(seed));
+    }
+
+    private void startRound(WitnessMessage.Builder nextRequest) {
+        request = nextRequest.build();
+        grantingIds.clear();
         lastAnswerNanos = context.loop().nanoTime();
     }
 
@@ -154,10 +175,20 @@ final class WitnessSurvey {
         timer.cancel();
     }
 
-    void onReply(String nodeId, WitnessRecord record) {
+    void onMessage(String nodeId, WitnessMessage message) {
         if (!memberById.containsKey(nodeId)) {
             return;
         }
+        if (request.hasSurveyRequest() && message.hasSurveyReply()) {
+            maxWallTimeMillis =
+                    Math.max(maxWallTimeMillis, message.getSurveyReply().getWallTimeMillis());
+            addRecord(nodeId, message.getSurveyReply().getRecord());
+        } else if (request.hasSeedRecord() && message.getRecordedGeneration().equals(generation)) {
+            grantingIds.add(nodeId);
+        }
+    }
+
+    private void addRecord(String nodeId, WitnessRecord record) {
         if (record.hasTopology()) {
             idsWithRecord.add(nodeId);
             heads.add(record.getHead());
@@ -167,8 +198,8 @@ final class WitnessSurvey {
                     Math::max);
             revokedTokenIds.addAll(record.getTopology().getRevokedTokenIdsList());
         }
-        if (generation.getNumber() > 0 && record.getGeneration().equals(generation)) {
-            promisedIds.add(nodeId);
+        if (generation.getNumber() == 0 || record.getGeneration().equals(generation)) {
+            grantingIds.add(nodeId);
         }
         if (Generations.isNewer(record.getTopology(), summary.getTopology())) {
             summary.setTopology(record.getTopology());
@@ -196,16 +227,14 @@ final class WitnessSurvey {
         listWitnesses(summary.getTopology(), clusterFile.getState())
                 .forEach(member -> targetById.merge(
                         member.getId(), member, (recorded, configured) -> prefersFile ? configured : recorded));
-        Envelope request = Envelope.newBuilder()
-                .setWitness(WitnessMessage.newBuilder().setSurveyRequest(generation))
-                .build();
+        Envelope envelope = Envelope.newBuilder().setWitness(request).build();
         targetById.forEach((id, member) -> {
             if (!answeredIds.contains(id)) {
                 memberById.put(id, member);
                 context.network().setAddress(id, member.getAddress());
             }
-            if (!(generation.getNumber() == 0 ? answeredIds : promisedIds).contains(id)) {
-                context.network().getPeer(id).send(request);
+            if (!grantingIds.contains(id) && context.network().getPeer(id).isWritable()) {
+                context.network().getPeer(id).send(envelope);
             }
         });
         onProgress.run();

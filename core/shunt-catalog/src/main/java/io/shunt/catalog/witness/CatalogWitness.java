@@ -16,7 +16,9 @@ import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.SurveyReply;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.protocol.wire.WitnessReply;
@@ -53,6 +55,8 @@ public final class CatalogWitness implements Component {
     private boolean isWriting;
     private ByteString topologyHash;
     private boolean hasConflict;
+    /** A recorded revocation of a token that the conflicting topology grants, or 0. */
+    private long lostRevocationId;
 
     public CatalogWitness(NodeContext context, WitnessStore store, BackgroundExecutor background) throws IOException {
         loop = context.loop();
@@ -72,9 +76,7 @@ public final class CatalogWitness implements Component {
             return false;
         }
         if (generation.equals(Generations.getGeneration(recorded))) {
-            return state.getEpoch() >= recorded.getEpoch()
-                    && recorded.getRevokedTokenIdsCount() > 0
-                    && RevokedTokens.lacksRevocation(state, recorded.getRevokedTokenIds(0));
+            return state.getEpoch() >= recorded.getEpoch() && findLostRevocation(state) != 0;
         }
         // Up to 0.3.0, a recovery kept the generation number 0.
         return !Generations.isNewer(state, recorded)
@@ -82,22 +84,31 @@ public final class CatalogWitness implements Component {
                         && Lineages.getOriginalCatalogId(state) != Lineages.getOriginalCatalogId(recorded));
     }
 
+    private long findLostRevocation(ClusterState topology) {
+        return RevokedTokens.findLostRevocation(topology, record.getTopology().getRevokedTokenIdsList());
+    }
+
     @Override
     public void onTopology(Topology topology) {
         ClusterState state = topology.getState();
         hasConflict = conflictsWith(topology);
+        lostRevocationId = hasConflict ? findLostRevocation(state) : 0;
         CatalogGeneration generation = Generations.getGeneration(state);
         if (!hasConflict
                 && Generations.isNewer(state, record.getTopology())
                 && generation.getNumber() >= record.getGeneration().getNumber()) {
             enterGeneration(generation);
-            record = record.toBuilder()
-                    .setTopology(state)
-                    .clearHasUnrecordedHistory()
-                    .build();
-            topologyHash = CatalogState.identifyTopology(state).getTopologyHash();
+            setTopology(state);
             flushRecord();
         }
+    }
+
+    private void setTopology(ClusterState topology) {
+        record = record.toBuilder()
+                .setTopology(topology)
+                .clearHasUnrecordedHistory()
+                .build();
+        topologyHash = CatalogState.identifyTopology(topology).getTopologyHash();
     }
 
     @Override
@@ -120,14 +131,36 @@ public final class CatalogWitness implements Component {
         if (envelope.getWitness().hasRequest()) {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
-            CatalogGeneration generation = envelope.getWitness().getSurveyRequest();
-            if (Generations.isRecoverySuccessor(generation, record.getGeneration())) {
-                record = record.toBuilder()
-                        .setGeneration(generation)
-                        .setPosition(Generations.SEED_POSITION)
-                        .build();
+            promiseGeneration(envelope.getWitness().getSurveyRequest());
+            replyWhenDurable(
+                    sender,
+                    WitnessMessage.newBuilder()
+                            .setSurveyReply(SurveyReply.newBuilder()
+                                    .setRecord(record)
+                                    .setWallTimeMillis(loop.wallTimeMillis())));
+        } else if (envelope.getWitness().hasSeedRecord()) {
+            recordSeed(sender, envelope.getWitness().getSeedRecord());
+        }
+    }
+
+    private void promiseGeneration(CatalogGeneration generation) {
+        if (Generations.isRecoverySuccessor(generation, record.getGeneration())) {
+            record = record.toBuilder()
+                    .setGeneration(generation)
+                    .setPosition(Generations.SEED_POSITION)
+                    .build();
+        }
+    }
+
+    private void recordSeed(Peer replica, WitnessRecord seed) {
+        CatalogGeneration generation = seed.getTopology().getGeneration();
+        promiseGeneration(generation);
+        if (generation.equals(record.getGeneration())) {
+            if (Generations.isNewer(seed.getTopology(), record.getTopology())) {
+                setTopology(seed.getTopology());
             }
-            replyWhenDurable(sender, WitnessMessage.newBuilder().setSurveyReply(record));
+            recordHead(seed.getHead());
+            replyWhenDurable(replica, WitnessMessage.newBuilder().setRecordedGeneration(generation));
         }
     }
 
@@ -158,8 +191,15 @@ public final class CatalogWitness implements Component {
                 .setTopologyHash(topologyHash)
                 .setTopologyGeneration(Generations.getGeneration(record.getTopology()));
         record.getTopology().getRevokedTokenIdsList().stream().findFirst().ifPresent(reply::setRevokedTokenId);
+        if (lostRevocationId != 0) {
+            reply.setRevokedTokenId(lostRevocationId);
+        }
         if (generation.equals(record.getGeneration())) {
-            recordHead(request);
+            // The rules of a version may need the scorers of its topology.
+            if (hasTopologyOf(request) && Generations.isNewer(request.getHead(), record.getHead())) {
+                reply.setReplacedHead(record.getHead());
+                recordHead(request.getHead());
+            }
             reply.setIsGranted(applyRequest(request)).setPosition(record.getPosition());
         } else {
             reply.setIsSuperseded(
@@ -173,14 +213,12 @@ public final class CatalogWitness implements Component {
                 && Generations.getGeneration(record.getTopology()).equals(request.getGeneration());
     }
 
-    /** The rules of a version may need the scorers of its topology. */
-    private void recordHead(WitnessRequest request) {
-        if (hasTopologyOf(request) && Generations.isNewer(request.getHead(), record.getHead())) {
+    private void recordHead(HistoryHead head) {
+        if (Generations.isNewer(head, record.getHead())) {
             record = record.toBuilder()
-                    .setHead(request.getHead())
-                    .setHighestVersion(Math.max(
-                            record.getHighestVersion(),
-                            request.getHead().getId().getVersion()))
+                    .setHead(head)
+                    .setHighestVersion(
+                            Math.max(record.getHighestVersion(), head.getId().getVersion()))
                     .build();
         }
     }

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param joinCostUs the stand-in cost of the join for each row
  * @param tuning overrides of the policy's parameters
  * @param replicaGroups empty until the cluster is initialized
+ * @param localTokens the first tokens of a cluster in one directory, whose commands keep them up to date
  */
 public record ClusterConfig(
         int format,
@@ -44,7 +45,7 @@ public record ClusterConfig(
         Map<String, String> tuning,
         List<MemberConfig> members,
         List<GroupConfig> replicaGroups,
-        List<TokenConfig> tokens) {
+        List<TokenConfig> localTokens) {
     public static final int FORMAT = 1;
     public static final Duration DEFAULT_RETENTION = Duration.ofHours(1);
     public static final int DEFAULT_DECISION_LOG_MIB = 1_024;
@@ -60,7 +61,7 @@ public record ClusterConfig(
         Validation.checkRange("join_cost_us", joinCostUs, 0, 1_000_000);
         Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
         Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
-        Validation.checkDistinct("token", tokens.stream().map(TokenConfig::name));
+        Validation.checkDistinct("token", localTokens.stream().map(TokenConfig::name));
         var _ = SchedulingPolicy.create(policy, tuning);
         sharedNames.forEach(name -> Validation.check(
                 Address.isHost(name),
@@ -135,10 +136,10 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withMembers(List<MemberConfig> newMembers) {
-        return copy(newMembers, tokens);
+        return copy(newMembers, localTokens);
     }
 
-    public ClusterConfig withTokens(List<TokenConfig> newTokens) {
+    public ClusterConfig withLocalTokens(List<TokenConfig> newTokens) {
         return copy(members, newTokens);
     }
 
@@ -169,7 +170,7 @@ public record ClusterConfig(
                 .addAllGroups(ReplicaPlacement.replaceAbsentReplicas(
                         wireMembers,
                         replicaGroups.stream().map(GroupConfig::toGroup).toList()))
-                .addAllTokens(tokens.stream().map(TokenConfig::toGrant).toList())
+                .addAllTokens(localTokens.stream().map(TokenConfig::toGrant).toList())
                 .addAllScorerNames(scorers.stream().map(ScorerConfig::name).toList())
                 .addAllOnDemandScorerNames(ScorerConfig.listOnDemandNames(scorers))
                 .setScorerDigest(ScorerConfig.computeSettingsDigest(scorers))

@@ -49,6 +49,8 @@ public record ClusterFile(Path path, ClusterConfig config) {
             if (!(MAPPER.readTree(Files.readString(path)) instanceof ObjectNode document)) {
                 throw new IOException(path + ": expected a YAML mapping");
             }
+            // Up to 0.3.0, each first start granted them, even if they had been revoked.
+            document.remove("tokens");
             addDefaults(document);
             TuningMigration.migrateDocument(document);
             return new ClusterFile(path.toAbsolutePath(), MAPPER.treeToValue(document, ClusterConfig.class));

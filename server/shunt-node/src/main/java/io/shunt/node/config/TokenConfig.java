@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * A token that the cluster accepts from its first start. Later tokens are created in the catalog.
+ * A token that a local cluster accepts from its first start. Later tokens are created in the catalog.
  *
  * @param sha256 the hash of the token in hexadecimal
  */

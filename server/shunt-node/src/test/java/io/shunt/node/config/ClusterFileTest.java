@@ -119,10 +119,14 @@ class ClusterFileTest {
 
     /** The first release wrote the file, after two stations had been added. */
     @Test
-    void readsFileOfFirstReleaseWhole() throws Exception {
+    void readsFileOfFirstReleaseAndGrantsNoneOfItsTokens() throws Exception {
         Path path = Path.of(ClusterFileTest.class.getResource("format-1.yaml").toURI());
 
         assertThat(ClusterFile.formatYaml(ClusterFile.read(path).config()).lines())
-                .containsSubsequence(Files.readAllLines(path));
+                .containsSubsequence(Files.readAllLines(path).stream()
+                        .takeWhile(line -> !line.equals("tokens:"))
+                        .toList());
+        assertThat(ClusterFile.read(path).config().toClusterState().getTokensList())
+                .isEmpty();
     }
 }
