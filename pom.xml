@@ -328,6 +328,13 @@
   </build>
 
   <profiles>
+    <!-- Flink's libraries are large, and only `bin/peer-bench flink` needs them. -->
+    <profile>
+      <id>flink</id>
+      <modules>
+        <module>benchmarks/flink-baseline</module>
+      </modules>
+    </profile>
     <!-- Formatter check and Error Prone on all code; NullAway on src/main. -->
     <profile>
       <id>lint</id>

@@ -33,7 +33,8 @@ public final class PeerStack implements Stack {
     @Override
     public RunPlan adaptPlan(RunPlan plan) {
         workload = plan.parseWorkload();
-        return PeerPlans.adaptPlan(plan, "peer", SUPPORTED_FAULT_KINDS, PeerTuning.describeOverrides());
+        return PeerPlans.adaptPlan(
+                plan, "peer", SUPPORTED_FAULT_KINDS, PeerTuning.PARAMETERS.describeOverrides(), plan.auditRowCount());
     }
 
     @Override

@@ -1,10 +1,7 @@
 package io.shunt.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import io.shunt.bench.peer.PeerParameters;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,9 +36,10 @@ enum PeerTuning {
     /** How many backends the least-request balancer samples. */
     CHOICE_COUNT(10);
 
-    private static final Map<PeerTuning, Integer> OVERRIDES =
-            parseOverrides(System.getenv().getOrDefault("SHUNT_PEER_TUNING", ""));
+    static final PeerParameters PARAMETERS = PeerParameters.fromEnvironment(
+            Stream.of(values()).collect(Collectors.toMap(tuning -> tuning.key, tuning -> tuning.defaultValue)));
 
+    private final String key = name().toLowerCase(Locale.ROOT);
     private final int defaultValue;
 
     PeerTuning(int defaultValue) {
@@ -49,25 +47,10 @@ enum PeerTuning {
     }
 
     int getValue() {
-        return OVERRIDES.getOrDefault(this, defaultValue);
+        return PARAMETERS.getValue(key);
     }
 
     long getNanos() {
-        return MILLISECONDS.toNanos(getValue());
-    }
-
-    /** Returns the overrides as a report lists them. */
-    static Map<String, String> describeOverrides() {
-        Map<String, String> settings = new TreeMap<>();
-        OVERRIDES.forEach(
-                (key, value) -> settings.put("tuning." + key.name().toLowerCase(Locale.ROOT), value.toString()));
-        return settings;
-    }
-
-    private static Map<PeerTuning, Integer> parseOverrides(String text) {
-        return Stream.of(text.toUpperCase(Locale.ROOT).split(",", -1))
-                .filter(item -> !item.isEmpty())
-                .map(item -> item.split("=", 2))
-                .collect(Collectors.toMap(pair -> valueOf(pair[0]), pair -> Integer.parseInt(pair[pair.length - 1])));
+        return PARAMETERS.getNanos(key);
     }
 }

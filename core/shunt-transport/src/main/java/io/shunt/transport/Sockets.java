@@ -62,7 +62,7 @@ public final class Sockets {
                 .handler(new Initializer(initializer));
     }
 
-    static ServerBootstrap createServerBootstrap(NettyEventLoop loop, Consumer<Channel> initializer) {
+    public static ServerBootstrap createServerBootstrap(NettyEventLoop loop, Consumer<Channel> initializer) {
         return new ServerBootstrap()
                 .group(loop.getIoLoop())
                 .channelFactory(Sockets::createServerChannel)

@@ -12,7 +12,8 @@ public final class PeerPlans {
     private PeerPlans() {}
 
     /** Throws {@link IllegalArgumentException} if the peer, which the report names {@code policy}, cannot run the plan. */
-    public static RunPlan adaptPlan(RunPlan plan, String policy, List<String> faultKinds, Map<String, String> tuning) {
+    public static RunPlan adaptPlan(
+            RunPlan plan, String policy, List<String> faultKinds, Map<String, String> tuning, long auditRowCount) {
         Workload workload = plan.parseWorkload();
         if (workload.clients().clientInterface() != Workload.ClientInterface.JAVA) {
             throw new IllegalArgumentException(
@@ -34,7 +35,7 @@ public final class PeerPlans {
                 settings,
                 plan.cpuLimits(),
                 plan.hosts(),
-                plan.auditRowCount(),
+                auditRowCount,
                 plan.clockUncertaintyMs());
     }
 }

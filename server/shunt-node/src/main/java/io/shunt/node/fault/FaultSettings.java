@@ -48,7 +48,7 @@ public record FaultSettings(
     }
 
     /** Returns the cores that the stages may use on a node that is configured with {@code cores}. */
-    double computeCoreLimit(double cores) {
+    public double computeCoreLimit(double cores) {
         if (throttleCores > 0) {
             return throttleCores / cpuSlowdown;
         }

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Measures the CPU time that the stand-in operators burn, which is the numerator of the work ratio. */
-final class MeteredProcessor extends ForwardingProcessor {
+public final class MeteredProcessor extends ForwardingProcessor {
     /** Bound while the thread runs a scorer. */
     static final ScopedValue<Boolean> IS_SCORING = ScopedValue.newInstance();
 
@@ -18,7 +18,8 @@ final class MeteredProcessor extends ForwardingProcessor {
     private final Supplier<ScorerFaults> faults;
 
     /** {@code threadCpuClock} is the calling thread's CPU time, from another source than {@code delegate}'s own readings. */
-    MeteredProcessor(Processor delegate, LongSupplier threadCpuClock, Metrics metrics, Supplier<ScorerFaults> faults) {
+    public MeteredProcessor(
+            Processor delegate, LongSupplier threadCpuClock, Metrics metrics, Supplier<ScorerFaults> faults) {
         super(delegate);
         this.threadCpuClock = threadCpuClock;
         this.burnedNanos = metrics.getCounter("stand_in_cpu_nanos_total");
