@@ -1,5 +1,6 @@
 package io.shunt.api;
 
+import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param missing names of scan fields as in JSON, such as {@code hs_code}
  * @param exceptParty whole names of shippers and consignees that do not count for {@code party}
  * @param parcel exact values of the scan's {@code parcel}; only a sweep's filter may have it
+ * @param match how {@code party} is compared; only {@link NameMatch#TOKENS} is allowed without it
  */
 public record Conditions(
         List<String> party,
@@ -27,7 +29,8 @@ public record Conditions(
         @Nullable Integer minScore,
         List<String> missing,
         List<String> exceptParty,
-        List<String> parcel) {
+        List<String> parcel,
+        NameMatch match) {
     public static final String DEFAULT_SCORER = "risk";
 
     public Conditions {
@@ -40,6 +43,28 @@ public record Conditions(
         missing = List.copyOf(missing);
         exceptParty = List.copyOf(exceptParty);
         parcel = List.copyOf(parcel);
+        requireNonNull(match, "match");
+    }
+
+    /** Creates conditions that compare {@code party} by {@link NameMatch#TOKENS}. */
+    public Conditions(
+            List<String> party,
+            List<String> keyword,
+            List<String> hsPrefix,
+            List<String> origin,
+            List<String> destination,
+            List<String> unNumber,
+            @Nullable Long minWeightG,
+            @Nullable Long maxWeightG,
+            @Nullable Long minValueCents,
+            @Nullable Long maxValueCents,
+            @Nullable String scorer,
+            @Nullable Integer minScore,
+            List<String> missing,
+            List<String> exceptParty,
+            List<String> parcel) {
+        this(party, keyword, hsPrefix, origin, destination, unNumber, minWeightG, maxWeightG, minValueCents,
+                maxValueCents, scorer, minScore, missing, exceptParty, parcel, NameMatch.TOKENS);
     }
 
     public static Builder builder() {
@@ -63,8 +88,14 @@ public record Conditions(
         private @Nullable Long maxValueCents;
         private @Nullable String scorer;
         private @Nullable Integer minScore;
+        private NameMatch match = NameMatch.TOKENS;
 
         private Builder() {}
+
+        public Builder match(NameMatch match) {
+            this.match = match;
+            return this;
+        }
 
         public Builder party(String... items) {
             party = List.of(items);
@@ -157,7 +188,8 @@ public record Conditions(
                     minScore,
                     missing,
                     exceptParty,
-                    parcel);
+                    parcel,
+                    match);
         }
     }
 }

@@ -10,6 +10,15 @@ public final class Limits {
     /** The pairs of a row and a rule that it matches, in one screen or in one coordinator's part of a sweep. */
     public static final int MAX_MATCHES_PER_QUERY = 10_000_000;
 
+    /** A row lists at most this many of the shadow rules that match it, and they count toward no other limit. */
+    public static final int MAX_SHADOW_RULES_PER_ROW = 32;
+
+    /** With match details: the distinct rules that about a thousand consecutive rows match. */
+    public static final int MAX_DETAILED_RULE_COUNT = 20_000;
+
+    /** With match details: the size of those rules with all spellings, and that of those rows' details. */
+    public static final int MAX_DETAIL_BYTES = 16 << 20;
+
     public static final int MAX_RULE_COUNT = 500_000;
     public static final int MAX_SCAN_FIELD_LENGTH = 2_048;
     public static final int MAX_REQUEST_BYTES = 64 << 20;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     delivered a newer one by its end. Otherwise each newer version makes the recall read all its rows again
  * @param ignoresScorerChange whether to list the effect of the rule changes alone if other scorers have been active since {@code
  *     sinceVersion}. Otherwise such a recall fails with {@link ErrorCode#CONFIRMATION_REQUIRED}
+ * @param matchDetails whether each flagged row has its {@link ResultRow#matches}
  */
 public record RecallRequest(
         long sinceVersion,
@@ -30,7 +31,23 @@ public record RecallRequest(
         OnScoreError onScoreError,
         @Nullable RuleChange proposal,
         boolean allowsOlderVersion,
+        boolean ignoresScorerChange, boolean matchDetails) {
+    /** Creates a request without match details. */
+    public RecallRequest(
+        long sinceVersion,
+        @Nullable Instant from,
+        @Nullable Instant to,
+        @Nullable List<String> stations,
+        Duration deadline,
+        boolean explain,
+        boolean includeScans,
+        OnScoreError onScoreError,
+        @Nullable RuleChange proposal,
+        boolean allowsOlderVersion,
         boolean ignoresScorerChange) {
+        this(sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, allowsOlderVersion, ignoresScorerChange, false);
+    }
+
     /** Creates a recall that fails if it spans a change of scorers. */
     public RecallRequest(
             long sinceVersion,
@@ -89,7 +106,7 @@ public record RecallRequest(
                 onScoreError,
                 proposal,
                 true,
-                ignoresScorerChange);
+                ignoresScorerChange, matchDetails);
     }
 
     /** Returns this request with {@code ignoresScorerChange}. */
@@ -105,6 +122,11 @@ public record RecallRequest(
                 onScoreError,
                 proposal,
                 allowsOlderVersion,
-                true);
+                true, matchDetails);
+    }
+
+    /** Returns this request with {@code matchDetails}. */
+    public RecallRequest withMatchDetails() {
+        return new RecallRequest(sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, allowsOlderVersion, ignoresScorerChange, true);
     }
 }

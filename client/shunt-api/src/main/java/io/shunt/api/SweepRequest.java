@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param where filters the input; conditions on scores are not allowed
  * @param includeAll whether the result lists clear rows too
  * @param includeScans whether each listed row carries its scan
+ * @param matchDetails whether each flagged row has its {@link ResultRow#matches}
  */
 public record SweepRequest(
         Instant from,
@@ -22,7 +23,21 @@ public record SweepRequest(
         Duration deadline,
         boolean explain,
         boolean includeScans,
+        OnScoreError onScoreError, boolean matchDetails) {
+    /** Creates a request without match details. */
+    public SweepRequest(
+        Instant from,
+        Instant to,
+        @Nullable List<String> stations,
+        @Nullable Conditions where,
+        boolean includeAll,
+        Duration deadline,
+        boolean explain,
+        boolean includeScans,
         OnScoreError onScoreError) {
+        this(from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, false);
+    }
+
     public SweepRequest(
             Instant from,
             Instant to,
@@ -44,5 +59,10 @@ public record SweepRequest(
             Duration deadline,
             boolean explain) {
         this(from, to, stations, where, includeAll, deadline, explain, false);
+    }
+
+    /** Returns this request with {@code matchDetails}. */
+    public SweepRequest withMatchDetails() {
+        return new SweepRequest(from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, true);
     }
 }

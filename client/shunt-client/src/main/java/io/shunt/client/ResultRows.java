@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import io.shunt.api.MatchDetail;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
@@ -71,7 +72,12 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
                 match.ruleIds(),
                 decodeScores(row),
                 row.getScan().isEmpty() ? null : ScanCodec.decode(row.getScan()),
-                row.getPreviousVerdict().isEmpty() ? null : Verdict.valueOf(row.getPreviousVerdict()));
+                row.getPreviousVerdict().isEmpty() ? null : Verdict.valueOf(row.getPreviousVerdict()),
+                match.shadowRuleIds(),
+                match.isShadowTruncated(),
+                row.getDetailsList().stream()
+                        .map(detail -> new MatchDetail(detail.getRuleId(), detail.getField(), detail.getItem()))
+                        .toList());
     }
 
     private Map<String, Integer> decodeScores(RowVerdict row) {

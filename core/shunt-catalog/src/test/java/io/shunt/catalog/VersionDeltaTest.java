@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.api.RuleMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -51,7 +52,7 @@ class VersionDeltaTest {
                     Conditions.builder()
                             .keyword("w" + random.nextInt(4))
                             .minScore(random.nextInt(700))
-                            .build());
+                            .build()).withMode(random.nextInt(4) == 0 ? RuleMode.SHADOW : RuleMode.ENFORCE);
             List<String> deletedIds = Stream.of("r" + random.nextInt(12))
                     .filter(id -> !id.equals(rule.id()) && ruleIds.remove(id))
                     .toList();

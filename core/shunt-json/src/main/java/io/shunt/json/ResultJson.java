@@ -1,5 +1,6 @@
 package io.shunt.json;
 
+import io.shunt.api.MatchDetail;
 import io.shunt.api.Explanation;
 import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
@@ -71,6 +72,15 @@ public final class ResultJson {
         json.writeObjectPropertyStart("scores");
         row.scores().forEach((scorer, score) -> json.writeNumberProperty(scorer, score.intValue()));
         json.writeEndObject();
+        if (!row.shadowRuleIds().isEmpty()) {
+            JsonOutput.writeStrings(json, "shadow_rule_ids", row.shadowRuleIds());
+        }
+        if (row.isShadowTruncated()) {
+            json.writeBooleanProperty("shadow_truncated", true);
+        }
+        if (!row.matches().isEmpty()) {
+            JsonOutput.writeArray(json, "matches", row.matches(), ResultJson::writeMatchDetail);
+        }
         if (row.previousVerdict() != null) {
             json.writeStringProperty("previous_verdict", formatVerdict(row.previousVerdict()));
         }
@@ -78,6 +88,14 @@ public final class ResultJson {
             json.writeName("scan");
             ScanJson.write(json, row.scan());
         }
+        json.writeEndObject();
+    }
+
+    private static void writeMatchDetail(JsonGenerator json, MatchDetail detail) {
+        json.writeStartObject();
+        json.writeStringProperty("rule_id", detail.ruleId());
+        json.writeStringProperty("field", detail.field());
+        json.writeStringProperty("item", detail.item());
         json.writeEndObject();
     }
 

@@ -18,15 +18,17 @@ import java.util.stream.Stream;
 public final class RuleCsv {
     private static final List<String> SEPARATORS = List.of(",", ";", "\t");
 
+    /** An export has each of these only if a rule sets it. */
+    private static final List<RuleField> OPTIONAL_COLUMNS = List.of(RuleField.MODE, RuleField.MATCH, RuleField.SOURCE);
+
     private RuleCsv() {}
 
     /** Writes UTF-8 with a header row that records the version and its digest, and leaves {@code output} open. */
     public static void write(RuleSet ruleSet, OutputStream output) throws IOException {
         CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
-        boolean hasSource =
-                ruleSet.rules().stream().anyMatch(rule -> !rule.source().isEmpty());
         List<RuleField> fields = RuleField.ALL.stream()
-                .filter(field -> hasSource || field != RuleField.SOURCE)
+                .filter(field -> !OPTIONAL_COLUMNS.contains(field)
+                        || ruleSet.rules().stream().anyMatch(rule -> !field.getValues(rule).isEmpty()))
                 .toList();
         writer.writeRecord(Stream.concat(
                         fields.stream().map(RuleField::toString),

@@ -1,5 +1,7 @@
 package io.shunt.rulefile;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import static io.shunt.testkit.RandomRules.SCORERS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -459,6 +461,32 @@ class RuleFileTest {
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    void readsAndExportsModeAndMatchInEveryFormat() throws IOException {
+        String csv = "id,action,Mode,party,Match\na,block,Shadow,Velma,FUZZY\nb,block,enforce,Ian,whole_name\nc,block,,Dov,tokens\n";
+        List<Rule> expected = List.of(
+                createPartyRule("a", "Velma", NameMatch.FUZZY).withMode(RuleMode.SHADOW),
+                createPartyRule("b", "Ian", NameMatch.WHOLE_NAME),
+                createPartyRule("c", "Dov", NameMatch.TOKENS));
+        byte[] workbook = createWorkbook(sheet -> {
+            List<String> cells = List.of(csv.split("[,\n]", 0));
+            for (int index = 0; index < cells.size(); index++) {
+                sheet.value(2 + index / 5, index % 5, cells.get(index));
+            }
+        });
+
+        for (byte[] content : List.of(csv.getBytes(UTF_8), workbook, exportCsv(expected), exportJson(expected))) {
+            assertThat(parse(content)).isEqualTo(expected);
+        }
+        assertThat(new String(exportCsv(expected.subList(2, 3)), UTF_8)).doesNotContain("mode", "match");
+        assertRejected(csv.replace("Shadow", "trial").getBytes(UTF_8), "mode=\"trial\" is invalid, expected \"enforce\" or \"shadow\"");
+        assertRejected(csv.replace("FUZZY", "near").getBytes(UTF_8), "match=\"near\" is invalid");
+    }
+
+    private static Rule createPartyRule(String id, String name, NameMatch match) {
+        return new Rule(id, Action.BLOCK, "", Conditions.builder().party(name).match(match).build());
     }
 
     private static byte[] createCsv(String field, String cell) {

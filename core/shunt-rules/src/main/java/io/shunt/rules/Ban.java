@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.RuleMode;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -71,6 +72,10 @@ final class Ban {
         return switch (field) {
             case ID, NOTE, SOURCE -> true;
             case ACTION -> rule.action() == Action.BLOCK;
+            case MODE -> rule.mode() == RuleMode.ENFORCE;
+            case MATCH ->
+                rule.conditions().party().isEmpty()
+                        || rule.conditions().match().compareTo(other.rule.conditions().match()) > 0;
             case EXCEPT_PARTY -> other.getItems(field).containsAll(getItems(field));
             case PARTY, KEYWORD, HS_PREFIX, ORIGIN, DESTINATION, UN_NUMBER, MISSING ->
                 values.isEmpty() || (!otherValues.isEmpty() && coversItems(other, field));

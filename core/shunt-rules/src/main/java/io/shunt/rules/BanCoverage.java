@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.RuleMode;
 import io.shunt.api.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the rules that a change removes or narrows. It ignores ids, so rules may be renamed, split and joined. */
+/** Finds the rules that a change removes or narrows. It ignores ids, so rules may be renamed, split and joined. A shadow rule bans nothing. */
 public final class BanCoverage {
     /** Keeps the search linear. A rule that only a later candidate covers counts as narrowed. */
     private static final int MAX_CANDIDATES_PER_ITEM = 32;
@@ -50,6 +51,7 @@ public final class BanCoverage {
                         diff.modified().stream()
                                 .filter(change -> !new Ban(change.after()).coversBan(new Ban(change.before()), null))
                                 .map(RuleDiff.Modification::before))
+                .filter(rule -> rule.mode() == RuleMode.ENFORCE)
                 .map(Ban::new)
                 .toList();
         if (bans.isEmpty()) {
@@ -60,7 +62,7 @@ public final class BanCoverage {
                 .flatMap(ban -> streamKeys(ban, findKeyField(ban)))
                 .flatMap(Key::streamCoveringKeys)
                 .forEach(key -> coverage.candidatesByKey.putIfAbsent(key, new ArrayList<>(1)));
-        newRules.map(Ban::new).forEach(coverage::addCandidate);
+        newRules.filter(rule -> rule.mode() == RuleMode.ENFORCE).map(Ban::new).forEach(coverage::addCandidate);
         return bans.stream()
                 .filter(ban -> !coverage.isCovered(ban))
                 .map(Ban::getRuleId)

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.NameMatch;
 import io.shunt.api.Conditions;
 import io.shunt.api.ShuntException;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ final class CompiledConditions {
     private static final long[] NO_TERMS = {};
 
     final List<String> party;
+    final NameMatch match;
     final List<String> keyword;
     final List<String> exceptParty;
     final long[] sortedTerms;
@@ -39,6 +41,10 @@ final class CompiledConditions {
         Phrases.validate(RuleField.KEYWORD, keyword);
         if (party.isEmpty() && !exceptParty.isEmpty()) {
             throw RuleField.EXCEPT_PARTY.createError(exceptParty.getFirst(), "requires party");
+        }
+        match = conditions.match();
+        if (party.isEmpty() && match != NameMatch.TOKENS) {
+            throw RuleField.MATCH.createError(RuleField.formatConstant(match), "requires party");
         }
         sortedTerms = termCount == 0 ? NO_TERMS : new long[termCount];
         int index = addTerms(0, RuleField.UN_NUMBER, conditions.unNumber(), Terms::parseUnNumber);

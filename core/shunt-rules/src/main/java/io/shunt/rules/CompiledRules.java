@@ -3,7 +3,6 @@ package io.shunt.rules;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.ibm.icu.util.VersionInfo;
-import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
@@ -53,7 +52,7 @@ public final class CompiledRules {
      */
     public long add(Rule rule, long maxBytes) {
         CompiledConditions conditions = RuleValidator.compile(rule, scorerNames);
-        return store.add(rule.id(), rule.action() == Action.BLOCK, conditions, version, maxBytes);
+        return store.add(rule.id(), RuleEffect.of(rule), conditions, version, maxBytes);
     }
 
     /** Returns what {@link #add(Rule, long)} returns, whichever scorer {@code rule} names. */

@@ -1,6 +1,6 @@
 package io.shunt.rules;
 
-import io.shunt.api.Action;
+import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
@@ -37,7 +37,15 @@ public final class DeltaIndex {
     private final int[] maxScores;
 
     /** A rule as the versions from {@code firstVersion} to {@code lastVersion} have it. */
-    public record Form(String ruleId, boolean blocks, long firstVersion, long lastVersion) {
+    public record Form(String ruleId, RuleEffect effect, long firstVersion, long lastVersion) {
+        boolean blocks() {
+            return effect == RuleEffect.BLOCK;
+        }
+
+        boolean isShadow() {
+            return effect == RuleEffect.SHADOW;
+        }
+
         boolean isIn(long version) {
             return firstVersion <= version && version <= lastVersion;
         }
@@ -57,7 +65,7 @@ public final class DeltaIndex {
             Set<String> ruleIds = new TreeSet<>(match.ruleIds());
             int blockingCount = blockingRuleCount;
             for (Form form : matchingForms) {
-                if (form.isIn(fromVersion)) {
+                if (form.isIn(fromVersion) && !form.isShadow()) {
                     if (!ruleIds.remove(form.ruleId())) {
                         throw new IllegalStateException(
                                 "rule_id=%s of rule_version=%d matches in the delta, but not in the join"
@@ -67,15 +75,37 @@ public final class DeltaIndex {
                 }
             }
             for (Form form : matchingForms) {
-                if (form.isIn(toVersion)) {
+                if (form.isIn(toVersion) && !form.isShadow()) {
                     ruleIds.add(form.ruleId());
                     blockingCount += form.blocks() ? 1 : 0;
                 }
             }
+            List<String> shadowRuleIds = translateShadowRules(matchingForms, fromVersion, toVersion);
+            int listedCount = Math.min(shadowRuleIds.size(), Limits.MAX_SHADOW_RULES_PER_ROW);
             return new CountedMatch(
-                    new RuleMatcher.Match(getVerdict(ruleIds.size(), blockingCount), List.copyOf(ruleIds)),
+                    new RuleMatcher.Match(
+                            getVerdict(ruleIds.size(), blockingCount),
+                            List.copyOf(ruleIds),
+                            List.copyOf(shadowRuleIds.subList(0, listedCount)),
+                            match.isShadowTruncated() || listedCount < shadowRuleIds.size()),
                     blockingCount,
-                    demand);
+ demand);
+        }
+
+        /** A truncated list may lack a form of {@code fromVersion}, and stays a subset of the matching rules. */
+        private List<String> translateShadowRules(List<Form> matchingForms, long fromVersion, long toVersion) {
+            Set<String> ruleIds = new TreeSet<>(match.shadowRuleIds());
+            for (Form form : matchingForms) {
+                if (form.isShadow() && form.isIn(fromVersion)) {
+                    ruleIds.remove(form.ruleId());
+                }
+            }
+            for (Form form : matchingForms) {
+                if (form.isShadow() && form.isIn(toVersion) && ruleIds.size() <= Limits.MAX_SHADOW_RULES_PER_ROW) {
+                    ruleIds.add(form.ruleId());
+                }
+            }
+            return List.copyOf(ruleIds);
         }
 
         /**
@@ -86,8 +116,10 @@ public final class DeltaIndex {
                 List<Form> matchingForms, long matchVersion, long firstVersion, long lastVersion) {
             List<Form> blockingForms =
                     matchingForms.stream().filter(Form::blocks).toList();
+            List<Form> enforcingForms =
+                    matchingForms.stream().filter(form -> !form.isShadow()).toList();
             return getVerdict(
-                    findMinCount(match.ruleIds().size(), matchingForms, matchVersion, firstVersion, lastVersion),
+                    findMinCount(match.ruleIds().size(), enforcingForms, matchVersion, firstVersion, lastVersion),
                     findMinCount(blockingRuleCount, blockingForms, matchVersion, firstVersion, lastVersion));
         }
 
@@ -138,7 +170,7 @@ public final class DeltaIndex {
         for (RuleForm form : delta.getFormsList()) {
             checkpoint.run();
             Rule rule = CatalogCodec.decodeRule(form.getRule());
-            boolean blocks = rule.action() == Action.BLOCK;
+            RuleEffect effect = RuleEffect.of(rule);
             formBytes +=
                     FORM_OVERHEAD_BYTES + (long) Character.BYTES * rule.id().length();
             MatchingVersion version = MatchingVersion.fromNumber(form.getMatchingVersion());
@@ -147,14 +179,14 @@ public final class DeltaIndex {
             // The forms of a rule share its id, so the index knows each by its position.
             ruleBytes += rules.add(
                     Integer.toString(forms.size()),
-                    blocks,
+                    effect,
                     RuleValidator.compile(rule, scorerNames),
                     version,
                     maxBytes - formBytes - ruleBytes);
             if (formBytes + ruleBytes > maxBytes) {
                 return null;
             }
-            forms.add(new Form(rule.id(), blocks, form.getFirstVersion(), form.getLastVersion()));
+            forms.add(new Form(rule.id(), effect, form.getFirstVersion(), form.getLastVersion()));
         }
         List<RuleIndex> indexes = new ArrayList<>();
         rulesByVersion.forEach(
@@ -166,7 +198,7 @@ public final class DeltaIndex {
         return heapBytes;
     }
 
-    /** Returns whether a form matches {@code scan} with some scores. */
+    /** Returns whether an enforcing form matches {@code scan} with some scores, so that its verdict may differ. */
     public boolean isCandidate(ScanFields scan) {
         for (RuleIndex index : indexes) {
             if (index.hasBaseMatch(scan, maxScores)) {
@@ -179,9 +211,7 @@ public final class DeltaIndex {
     public List<Form> findForms(ScanFields scan, int[] scores) {
         List<Form> matchingForms = new ArrayList<>();
         for (RuleIndex index : indexes) {
-            for (String position : index.match(scan, scores).ruleIds()) {
-                matchingForms.add(forms.get(Integer.parseInt(position)));
-            }
+            index.forEachBaseMatch(scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position))));
         }
         return matchingForms;
     }

@@ -34,6 +34,7 @@ final class KeyFilter {
 
     private int spareEntryCount;
     private int maxPhraseLength;
+    private int maxFuzzyLength;
     private boolean hasLongName;
 
     /** A bit for each field that a {@code missing} condition names. */
@@ -100,9 +101,14 @@ final class KeyFilter {
 
     /** Adds the phrase in a range of {@code phrases}, and its prefixes. */
     void addPhrase(int kind, CharSequence phrases, int start, int end) {
-        if (NameScope.of(phrases.charAt(start)) == NameScope.TRUNCATED) {
-            addKey(PhraseHash.computeTruncatedKey(phrases, start, end));
-            hasLongName = true;
+        NameScope scope = NameScope.of(phrases.charAt(start));
+        if (scope.hasOwnKey()) {
+            addKey(scope.computeKey(phrases, start, end));
+            if (scope == NameScope.TRUNCATED) {
+                hasLongName = true;
+            } else {
+                maxFuzzyLength = Math.max(maxFuzzyLength, NormalizedText.countLetters(phrases, start, end));
+            }
             return;
         }
         getTrigrams(kind).addPhrase(phrases, start, end);
@@ -123,6 +129,18 @@ final class KeyFilter {
     /** Returns whether a phrase has the scope {@link NameScope#TRUNCATED}. */
     boolean hasLongName() {
         return hasLongName;
+    }
+
+    /** Returns the most letters of a phrase that {@link FuzzySearch} finds, or 0 if there is none. */
+    int getMaxFuzzyLength() {
+        return maxFuzzyLength;
+    }
+
+    /** Adds {@code key} to {@code keys} if a phrase may have it. */
+    void probeKey(int key, IntList keys) {
+        if (hasKey(getWord(key), key)) {
+            keys.add(key);
+        }
     }
 
     TrigramFilter getTrigrams(int kind) {

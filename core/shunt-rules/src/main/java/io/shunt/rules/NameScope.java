@@ -12,7 +12,13 @@ enum NameScope {
     /** The phrase is the field, apart from the field's legal forms. */
     WHOLE_NAME("!"),
     /** The phrase starts with the field, apart from the field's leading legal forms and salutations. */
-    TRUNCATED("#");
+    TRUNCATED("#"),
+    /** The phrase with one edit is some consecutive tokens. It is found by its first half, so the edit is after that. */
+    EDITED_END("$"),
+    /** Like {@link #EDITED_END}, but the phrase is found by its second half. */
+    EDITED_START("%"),
+    /** The phrase has two tokens, and the field has one more between them. */
+    SPLIT("&");
 
     /** A label cuts a name to 30 or more characters, and may then lose a trailing space. */
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
@@ -31,7 +37,25 @@ enum NameScope {
 
     /** Returns the scope of a phrase that starts with {@code firstCharacter}. */
     static NameScope of(char firstCharacter) {
-        return firstCharacter == '!' ? WHOLE_NAME : firstCharacter == '#' ? TRUNCATED : TOKENS;
+        return switch (firstCharacter) {
+            case '!' -> WHOLE_NAME;
+            case '#' -> TRUNCATED;
+            case '$' -> EDITED_END;
+            case '%' -> EDITED_START;
+            case '&' -> SPLIT;
+            default -> TOKENS;
+        };
+    }
+
+    /** Returns whether a phrase is found by {@link #computeKey}, and not by the hash of all its tokens. */
+    boolean hasOwnKey() {
+        return this != TOKENS && this != WHOLE_NAME;
+    }
+
+    int computeKey(CharSequence phrases, int markerStart, int end) {
+        return this == TRUNCATED
+                ? PhraseHash.computeTruncatedKey(phrases, markerStart, end)
+                : FuzzySearch.computeKey(this, phrases, markerStart + marker.length(), end);
     }
 
     String markPhrase(String phrase) {
@@ -43,7 +67,12 @@ enum NameScope {
         int start = markerStart + marker.length();
         return switch (this) {
             case TOKENS -> field.contains(phrases, start, end) || field.containsInverted(phrases, start, end);
-            case WHOLE_NAME -> field.contains(phrases, start, end) && isWholeName(field, phrases, start, end);
+            case WHOLE_NAME -> 
+                (field.contains(phrases, start, end) && isWholeName(field, phrases, start, end))
+                        || (field.containsInverted(phrases, start, end)
+                                && field.countLetters(0) == NormalizedText.countLetters(phrases, start, end));
+            case EDITED_END, EDITED_START -> field.listOrders().stream().anyMatch(order -> NameEdits.containsEdited(order, phrases, start, end));
+            case SPLIT -> field.listOrders().stream().anyMatch(order -> NameEdits.containsSplit(order, phrases, start, end));
             case TRUNCATED ->
                 field.length() > 0
                         && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()

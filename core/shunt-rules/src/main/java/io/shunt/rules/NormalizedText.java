@@ -202,6 +202,34 @@ final class NormalizedText {
         return count;
     }
 
+    static int countLetters(CharSequence phrases, int start, int end) {
+        int count = 0;
+        for (int index = start; index < end; index++) {
+            count += isGap(phrases.charAt(index)) ? 0 : 1;
+        }
+        return count;
+    }
+
+    /** Returns the index of the first gap from {@code start}, or else the length. */
+    int findTokenEnd(int start) {
+        int index = start;
+        while (!isTokenEnd(index)) {
+            index++;
+        }
+        return index;
+    }
+
+    /** Returns {@code Given Family} for a range that has {@code Family, Given}. */
+    String invertName(int start, int end) {
+        int comma = findComma(start);
+        return getPhrase(comma + 1, Math.min(end, findComma(comma + 1))) + HARD_GAP + getPhrase(start, comma);
+    }
+
+    /** Returns this text and, if it has a comma, its inversion at the first. */
+    List<NormalizedText> listOrders() {
+        return findComma(0) == length ? List.of(this) : List.of(this, new NormalizedText(invertName(0, length)));
+    }
+
     private int comparePhrase(int start, CharSequence phrases, int phraseStart, int phraseEnd, int resultAtTextEnd) {
         if (!isTokenStart(start)) {
             return NO_MATCH;

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.NameMatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ final class Phrases {
     private int itemStart;
 
     private final MatchingVersion version;
+    private final NameMatch match;
 
     /** That of the name whose variants are being added. */
     private NameScope scope = NameScope.TOKENS;
@@ -32,7 +34,8 @@ final class Phrases {
     private long remainingBytes;
 
     /** One item can expand to thousands of times its size, so the expansion ends when the phrases exceed {@code maxBytes}. */
-    Phrases(MatchingVersion version, long maxBytes) {
+    Phrases(MatchingVersion version, NameMatch match, long maxBytes) {
+        this.match = match;
         this.version = version;
         remainingBytes = maxBytes;
     }
@@ -88,7 +91,11 @@ final class Phrases {
     }
 
     private void addVariant(String phrase) {
-        addPhrase(scope.markPhrase(phrase));
+        addPhrase((match == NameMatch.WHOLE_NAME ? NameScope.WHOLE_NAME : scope).markPhrase(phrase));
+        if (match == NameMatch.FUZZY && scope == NameScope.TOKENS && NameEdits.hasEditableWord(phrase)) {
+            addPhrase(NameScope.EDITED_END.markPhrase(phrase));
+            addPhrase(NameScope.EDITED_START.markPhrase(phrase));
+        }
     }
 
     private void addPhrase(String phrase) {
@@ -156,6 +163,9 @@ final class Phrases {
             if (reading.length() > 0 && field == RuleField.PARTY) {
                 addName(reading);
                 addLongName(reading);
+                if (match == NameMatch.FUZZY && scope == NameScope.TOKENS) {
+                    PersonalNames.forEachShortForm(reading, this::addPhrase);
+                }
             } else if (reading.length() > 0) {
                 addPhrase(reading.toString());
             }
@@ -176,7 +186,7 @@ final class Phrases {
             addPhrase(NameScope.TRUNCATED.markPhrase(name.getPhrase(coreStart, name.length())));
         }
         if (name.findComma(coreStart) < coreEnd) {
-            addPhrase(NameScope.TRUNCATED.markPhrase(invertName(name, 0, name.length())));
+            addPhrase(NameScope.TRUNCATED.markPhrase(name.invertName(0, name.length())));
         }
     }
 
@@ -218,9 +228,9 @@ final class Phrases {
         // What looks like a legal form can belong to a person's name, which is then inverted whole: "KIM, Se Hun".
         boolean hasLegalForm = coreEnd - coreStart < name.length();
         if (name.findComma(coreStart) < coreEnd) {
-            addVariant(invertName(name, coreStart, coreEnd));
+            addVariant(name.invertName(coreStart, coreEnd));
             if (hasLegalForm) {
-                addVariant(invertName(name, 0, name.length()));
+                addVariant(name.invertName(0, name.length()));
             }
         } else if (hasLegalForm && name.findComma(0) == name.length()) {
             addVariant(name.toString());
@@ -242,15 +252,8 @@ final class Phrases {
         if (name.findComma(start) < end) {
             NormalizedText stripped = NameAffixes.removeAffixes(name, start, end);
             if (stripped != null && stripped.findComma(0) < stripped.length()) {
-                addVariant(invertName(stripped, 0, stripped.length()));
+                addVariant(stripped.invertName(0, stripped.length()));
             }
         }
-    }
-
-    /** Returns {@code Given Family} for a range that has {@code Family, Given}. */
-    private static String invertName(NormalizedText name, int start, int end) {
-        int comma = name.findComma(start);
-        String givenName = name.getPhrase(comma + 1, Math.min(end, name.findComma(comma + 1)));
-        return givenName + NormalizedText.HARD_GAP + name.getPhrase(start, comma);
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.rules;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 public enum RuleField {
     ID(Type.TEXT),
     ACTION(Type.TEXT),
+    MODE(Type.TEXT),
     PARTY(Type.LIST),
+    MATCH(Type.TEXT),
     EXCEPT_PARTY(Type.LIST),
     KEYWORD(Type.LIST),
     HS_PREFIX(Type.LIST),
@@ -62,15 +66,17 @@ public enum RuleField {
     }
 
     public boolean isCondition() {
-        return this != ID && this != ACTION && this != NOTE && this != SOURCE;
+        return this != ID && this != ACTION && this != MODE && this != NOTE && this != SOURCE;
     }
 
-    /** Returns the list's items, the text of a single value, or nothing if the field is absent. */
+    /** Returns the list's items, the text of a single value, or nothing if the field is absent or has its default. */
     public List<String> getValues(Rule rule) {
         Conditions conditions = rule.conditions();
         return switch (this) {
             case ID -> List.of(rule.id());
-            case ACTION -> List.of(rule.action().name().toLowerCase(Locale.ROOT));
+            case ACTION -> List.of(formatConstant(rule.action()));
+            case MODE -> rule.mode() == RuleMode.ENFORCE ? List.of() : List.of(formatConstant(rule.mode()));
+            case MATCH -> conditions.match() == NameMatch.TOKENS ? List.of() : List.of(formatConstant(conditions.match()));
             case PARTY -> conditions.party();
             case EXCEPT_PARTY -> conditions.exceptParty();
             case KEYWORD -> conditions.keyword();
@@ -88,6 +94,24 @@ public enum RuleField {
             case NOTE -> rule.note().isEmpty() ? List.of() : List.of(rule.note());
             case SOURCE -> rule.source().isEmpty() ? List.of() : List.of(rule.source());
         };
+    }
+
+    /** Returns the one of {@code constants} that {@code text} names in any letter case, or throws {@link ShuntException}. */
+    public <E extends Enum<E>> E parseConstant(String text, E[] constants) {
+        for (E constant : constants) {
+            if (constant.name().equalsIgnoreCase(text)) {
+                return constant;
+            }
+        }
+        throw createError(
+                text,
+                Arrays.stream(constants)
+                        .map(constant -> quote(formatConstant(constant)))
+                        .collect(Collectors.joining(" or ", "is invalid, expected ", "")));
+    }
+
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns an {@code INVALID_ARGUMENT} error that names this field and {@code value}. */

@@ -1,5 +1,7 @@
 package io.shunt.rules;
 
+import io.shunt.api.Limits;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
@@ -225,6 +227,7 @@ public final class RuleIndex implements RowMatcher {
             Bounds bounds = segment.rules.findBounds(ordinal);
             if (bounds != null
                     && scorers.contains(bounds.scorerIndex())
+                    && !segment.rules.isShadow(ordinal)
                     && !deletedOrdinals.get(ordinal)
                     && segment.rules.matches(ordinal, scan)) {
                 tests.add(new ScoreTest(segment.rules.getId(ordinal), bounds.scorerIndex()));
@@ -232,16 +235,27 @@ public final class RuleIndex implements RowMatcher {
         }
     }
 
-    /** Returns whether a rule of the base segment matches, deleted or not. It stops at the first. */
+    /** Returns whether an enforcing rule of the base segment matches, deleted or not. It stops at the first. */
     boolean hasBaseMatch(ScanFields scan, int[] scores) {
         ScanFeatures features = loadFeatures(scan, scores);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
-            if (base.rules.matches(ordinals.get(index), features)) {
+            if (!base.rules.isShadow(ordinals.get(index)) && base.rules.matches(ordinals.get(index), features)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. */
+    void forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
+        ScanFeatures features = loadFeatures(scan, scores);
+        IntList ordinals = base.findCandidates(features);
+        for (int index = 0; index < ordinals.size(); index++) {
+            if (base.rules.matches(ordinals.get(index), features)) {
+                action.accept(base.rules.getId(ordinals.get(index)));
+            }
+        }
     }
 
     /** Returns how many rules of the base segment {@link #match} evaluates. */
@@ -263,18 +277,32 @@ public final class RuleIndex implements RowMatcher {
             return match;
         }
         List<String> ruleIds = new ArrayList<>(match.ruleIds());
-        boolean blocks = match.verdict() == Verdict.BLOCK;
+        List<String> shadowRuleIds = new ArrayList<>(match.shadowRuleIds());
+        Verdict verdict = match.verdict();
+        boolean isShadowTruncated = match.isShadowTruncated();
         for (int index = 0; index < ordinals.size(); index++) {
             int ordinal = ordinals.get(index);
-            if (!deletedOrdinals.get(ordinal) && segment.rules.matches(ordinal, scan)) {
-                if (ruleIds.size() == maxMatchCount) {
-                    return null;
+            boolean isShadow = segment.rules.isShadow(ordinal);
+            if ((isShadow && isShadowTruncated) || deletedOrdinals.get(ordinal) || !segment.rules.matches(ordinal, scan)) {
+                continue;
+            }
+            if (isShadow) {
+                isShadowTruncated = shadowRuleIds.size() == Limits.MAX_SHADOW_RULES_PER_ROW;
+                if (!isShadowTruncated) {
+                    shadowRuleIds.add(segment.rules.getId(ordinal));
                 }
+            } else if (ruleIds.size() == maxMatchCount) {
+                return null;
+            } else {
                 ruleIds.add(segment.rules.getId(ordinal));
-                blocks |= segment.rules.isBlocking(ordinal);
+                verdict = verdict == Verdict.BLOCK || segment.rules.isBlocking(ordinal) ? Verdict.BLOCK : Verdict.INSPECT;
             }
         }
+        if (ruleIds.isEmpty() && shadowRuleIds.isEmpty()) {
+            return match;
+        }
         ruleIds.sort(null);
-        return ruleIds.isEmpty() ? match : new Match(blocks ? Verdict.BLOCK : Verdict.INSPECT, List.copyOf(ruleIds));
+        shadowRuleIds.sort(null);
+        return new Match(verdict, List.copyOf(ruleIds), List.copyOf(shadowRuleIds), isShadowTruncated);
     }
 }

@@ -29,6 +29,7 @@ final class RuleStore {
     private static final int TERM_KINDS = (1 << Terms.KIND_COUNT) - 1;
     private static final int BLOCKS = 1 << Terms.KIND_COUNT;
     private static final int HAS_BOUNDS = BLOCKS << 1;
+    private static final int IS_SHADOW = HAS_BOUNDS << 1;
 
     private static final int MAX_PAIRED_KEY_COUNT = 16;
 
@@ -108,8 +109,8 @@ final class RuleStore {
      * Returns the rule's compiled size. If that exceeds {@code maxBytes}, it may stop early and return any larger number,
      * and this store must be discarded.
      */
-    long add(String id, boolean blocks, CompiledConditions conditions, MatchingVersion version, long maxBytes) {
-        var expansion = new Phrases(version, maxBytes);
+    long add(String id, RuleEffect effect, CompiledConditions conditions, MatchingVersion version, long maxBytes) {
+        var expansion = new Phrases(version, conditions.match, maxBytes);
         List<String> partyPhrases = expansion.expand(RuleField.PARTY, conditions.party);
         List<String> keywordPhrases = expansion.expand(RuleField.KEYWORD, conditions.keyword);
         if (expansion.isTooLarge()) {
@@ -125,7 +126,11 @@ final class RuleStore {
                     .sorted()
                     .forEach(this::addString);
         }
-        int flags = blocks ? BLOCKS : 0;
+        int flags = switch (effect) {
+            case INSPECT -> 0;
+            case BLOCK -> BLOCKS;
+            case SHADOW -> IS_SHADOW;
+        };
         if (!conditions.bounds.isUnbounded()) {
             conditions.bounds.writeTo(words);
             flags |= HAS_BOUNDS;
@@ -200,6 +205,10 @@ final class RuleStore {
 
     boolean isBlocking(int ordinal) {
         return (getField(ordinal, FLAGS) & BLOCKS) != 0;
+    }
+
+    boolean isShadow(int ordinal) {
+        return (getField(ordinal, FLAGS) & IS_SHADOW) != 0;
     }
 
     @Nullable
@@ -310,7 +319,7 @@ final class RuleStore {
         return unmatchedKinds == 0;
     }
 
-    private boolean isParty(int ordinal, ScanFeatures scan, FieldText field) {
+    boolean isParty(int ordinal, ScanFeatures scan, FieldText field) {
         return containsAny(ordinal, 0, getField(ordinal, PARTY_COUNT), scan, field) && !isExempt(ordinal, scan, field);
     }
 
@@ -368,8 +377,9 @@ final class RuleStore {
         for (int index = 0; index < phrases.size(); index++) {
             String phrase = phrases.get(index);
             int key;
-            if (NameScope.of(phrase.charAt(0)) == NameScope.TRUNCATED) {
-                key = PhraseHash.computeTruncatedKey(phrase, 0, phrase.length());
+            NameScope scope = NameScope.of(phrase.charAt(0));
+            if (scope.hasOwnKey()) {
+                key = scope.computeKey(phrase, 0, phrase.length());
             } else {
                 var hash = PhraseHash.of(phrase);
                 addToNewRecord(PREFIX_COUNT, hash.countPrefixes());

@@ -32,6 +32,7 @@ final class ScanFeatures {
 
     private final FieldText[] texts = {shipper, consignee, description};
     private final PhraseSearch phrases = new PhraseSearch();
+    private final FuzzySearch fuzzyNames = new FuzzySearch();
     private int[] scores;
 
     private ScanFeatures(ScanFields fields, int[] scores) {
@@ -88,8 +89,20 @@ final class ScanFeatures {
         return bounds.contains(fields, scores);
     }
 
+    private void collectFuzzyKeys(FieldText name, KeyFilter filter) {
+        for (NormalizedText reading : name.getReadings(fields)) {
+            for (NormalizedText order : reading.listOrders()) {
+                fuzzyNames.collectKeys(order, filter, name.phraseKeys);
+            }
+        }
+    }
+
     private void collectPhraseKeys(KeyFilter filter) {
         phrases.collectKeys(fields, texts, filter);
+        if (filter.getMaxFuzzyLength() > 0) {
+            collectFuzzyKeys(shipper, filter);
+            collectFuzzyKeys(consignee, filter);
+        }
         if ((shipper.phraseKeys.size() | consignee.phraseKeys.size() | description.phraseKeys.size()) != 0) {
             for (FieldText text : texts) {
                 text.phraseKeys.sortAndDeduplicate();

@@ -43,7 +43,7 @@ public final class ScanFilter implements Predicate<ScanFields> {
     /** Also throws {@link ShuntException} with {@code LIMIT_EXCEEDED}, as soon as the compiled size exceeds {@code maxBytes}. */
     public static ScanFilter compile(Conditions where, MatchingVersion version, long maxBytes) {
         var rules = new RuleStore(1);
-        if (rules.add("where", /* blocks= */ false, parseConditions(where), version, maxBytes) > maxBytes) {
+        if (rules.add("where", RuleEffect.INSPECT, parseConditions(where), version, maxBytes) > maxBytes) {
             throw createSizeError(maxBytes);
         }
         return new ScanFilter(rules, version, where.parcel());

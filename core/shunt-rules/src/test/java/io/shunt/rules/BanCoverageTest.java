@@ -20,6 +20,8 @@ class BanCoverageTest {
             "keyword": "ivory"                     | "keyword": ["horn", " Ivory"]
             "party": "Acme", "origin": "GB"        | "party": "Acme"
             "party": "Acme", "except_party": "Acme Toys" | "party": "Acme"
+            "party": "Acme", "match": "whole_name" | "party": "Acme"
+            "party": "Acme", "match": "tokens"     | "party": "Acme", "match": "fuzzy"
             "hs_prefix": "9306.30"                 | "hs_prefix": "93"
             "destination": "na"                    | "destination": ["NA", "ZA"]
             "un_number": "UN3480"                  | "un_number": ["un3480", "3481"]
@@ -69,6 +71,16 @@ class BanCoverageTest {
                 .isEmpty();
         assertThat(findNarrowedIds(list, first, parseRule("list", "block", "\"party\": \"Norte\", \"origin\": \"GB\"")))
                 .containsExactly("list");
+    }
+
+    @Test
+    void countsOnlyEnforcingRulesAsBans() {
+        Rule ban = parseRule("ban", "block", "\"party\": \"Acme\"");
+        Rule shadow = parseRule("ban", "block", "\"party\": \"Acme\", \"mode\": \"shadow\"");
+
+        assertThat(findNarrowedIds(ban, shadow)).containsExactly("ban");
+        assertThat(findNarrowedIds(shadow, ban)).isEmpty();
+        assertThat(findNarrowedIds(shadow)).isEmpty();
     }
 
     private static List<String> findNarrowedIds(Rule before, Rule... after) {

@@ -187,7 +187,7 @@ class RuleIndexTest {
         var store = new RuleStore(0);
         sortedRules.forEach(rule -> store.add(
                 rule.id(),
-                /* blocks= */ false,
+                RuleEffect.INSPECT,
                 RuleValidator.compile(rule, SCORERS),
                 MatchingVersion.LATEST,
                 Long.MAX_VALUE));

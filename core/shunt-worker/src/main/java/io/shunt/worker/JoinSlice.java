@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import io.shunt.protocol.codec.MatchCodec;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -103,20 +104,16 @@ final class JoinSlice implements Runnable {
             return 0;
         }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        if (match.verdict() != Verdict.CLEAR || !demand.scorers().isEmpty()) {
-            TaskOutput.Match encodedMatch = TaskOutput.Match.newBuilder()
-                    .setBlocked(match.verdict() == Verdict.BLOCK)
-                    .setBlockingRuleCount(
-                            match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0)
-                    .addAllRuleIds(match.ruleIds())
-                    .build();
+        if (!match.isEmpty() || !demand.scorers().isEmpty()) {
+            TaskOutput.Match encodedMatch = MatchCodec.encode(
+                    match, match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0);
             task.output.addMatches(TaskOutput.RowMatch.newBuilder()
                     .setRowIndex(rowIndex)
                     .setMatch(encodedMatch.toByteString())
                     .addAllNeededScorerIndexes(demand.scorers().indexes())
                     .addAllNeedingRuleCounts(demand.ruleCounts()));
         }
-        return match.ruleIds().size();
+        return match.ruleIds().size() + match.shadowRuleIds().size();
     }
 
     long getCpuNanos() {

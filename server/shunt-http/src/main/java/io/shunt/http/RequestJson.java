@@ -31,18 +31,20 @@ final class RequestJson {
         OnScoreError onScoreError = OnScoreError.FAIL;
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
+        boolean matchDetails = false;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
                 case "scans" -> scans = input.readList(Limits.MAX_SCANS_PER_REQUEST, ScanJson::read);
                 case "deadline_ms" -> deadline = readDeadline(input);
                 case String name when name.equals("explain") && isQuery -> explain = input.readBoolean();
+                case String name when name.equals("match_details") && isQuery -> matchDetails = input.readBoolean();
                 case String name
                 when name.equals("on_score_error") && isQuery -> onScoreError = readOnScoreError(input);
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new ScreenRequest(input.requireField("scans", scans), deadline, explain, onScoreError);
+        return new ScreenRequest(input.requireField("scans", scans), deadline, explain, onScoreError, matchDetails);
     }
 
     static SweepRequest readSweep(JsonInput input) {
@@ -55,6 +57,7 @@ final class RequestJson {
         OnScoreError onScoreError = OnScoreError.FAIL;
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
+        boolean matchDetails = false;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
@@ -72,6 +75,7 @@ final class RequestJson {
                     };
                 case "deadline_ms" -> deadline = readDeadline(input);
                 case "explain" -> explain = input.readBoolean();
+                case "match_details" -> matchDetails = input.readBoolean();
                 case "on_score_error" -> onScoreError = readOnScoreError(input);
                 default -> throw input.createUnknownFieldError();
             }
@@ -85,7 +89,7 @@ final class RequestJson {
                 deadline,
                 explain,
                 includeScans,
-                onScoreError);
+                onScoreError, matchDetails);
     }
 
     static RecallRequest readRecall(JsonInput input) {
@@ -98,6 +102,7 @@ final class RequestJson {
         OnScoreError onScoreError = OnScoreError.FAIL;
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
+        boolean matchDetails = false;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
@@ -109,6 +114,7 @@ final class RequestJson {
                 case "include_scans" -> includeScans = input.readBoolean();
                 case "deadline_ms" -> deadline = readDeadline(input);
                 case "explain" -> explain = input.readBoolean();
+                case "match_details" -> matchDetails = input.readBoolean();
                 case "on_score_error" -> onScoreError = readOnScoreError(input);
                 default -> throw input.createUnknownFieldError();
             }
@@ -125,7 +131,7 @@ final class RequestJson {
                 /* proposal= */ null,
                 // HTTP promises no order among overlapping results, and a gateway's client also serves screens.
                 /* allowsOlderVersion= */ true,
-                ignoresScorerChange);
+                ignoresScorerChange, matchDetails);
     }
 
     static RuleChange readRuleChange(JsonInput input) {

@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import io.shunt.api.NameMatch;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.LocaleDisplayNames;
 import com.ibm.icu.text.Transliterator;
@@ -43,7 +44,7 @@ final class ItemSpellings {
     }
 
     /** Returns what {@code item} and its derived names are compared as. */
-    static Stream<PartyPattern> parseParty(String item) {
+    static Stream<PartyPattern> parseParty(String item, NameMatch match) {
         List<String> names = new ArrayList<>();
         List<String> wholeNames = new ArrayList<>();
         NaiveDecodings.listDecodings(item).flatMap(ItemSpellings::listParts).forEach(part -> {
@@ -63,7 +64,8 @@ final class ItemSpellings {
         return Stream.of(
                         readings.stream()
                                 .flatMap(PartyName::expandVariants)
-                                .map(text -> new PartyPattern(text, Scope.TOKENS)),
+                                .map(text -> new PartyPattern(text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
+                        readings.stream().filter(_ -> match == NameMatch.FUZZY).flatMap(NaiveFuzzyNames::listPatterns),
                         readings.stream()
                                 .flatMap(PartyName::expandLongName)
                                 .map(text -> new PartyPattern(text, Scope.TRUNCATED)),

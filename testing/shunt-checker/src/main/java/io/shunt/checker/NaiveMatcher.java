@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import java.util.ArrayList;
@@ -46,7 +47,8 @@ public final class NaiveMatcher {
 
     private void add(Entry entry) {
         NaiveConditions conditions = entry.conditions();
-        boolean isKeyed = addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry)
+        boolean isKeyed = (conditions.source().match() != NameMatch.FUZZY
+ && addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry))
                 || addUnderKeys(byKeyword, conditions.keywords(), Text::characters, entry)
                 || addUnderKeys(byUnNumber, conditions.unNumbers(), number -> number, entry)
                 || addUnderKeys(byHsPrefix, conditions.hsPrefixes(), prefix -> prefix, entry)

@@ -1,5 +1,10 @@
 package io.shunt.checker;
 
+import io.shunt.api.MatchDetail;
+import java.util.Set;
+import io.shunt.api.RuleMode;
+import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
 import io.shunt.api.Action;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
@@ -25,21 +30,30 @@ final class Oracle {
         return evaluate(row).scores();
     }
 
+    /** The result has all matching shadow rules, however many. */
     RuleMatcher.Match getMatch(Row row, VersionContents.Content content) {
         List<Rule> matches = evaluate(row).matches();
         if (matches.isEmpty()) {
             return RuleMatcher.Match.CLEAR;
         }
-        List<Rule> rules = matches.stream()
+        Map<Boolean, List<Rule>> rulesByShadow = matches.stream()
                 .filter(rule -> versions.contains(content, rule))
-                .toList();
-        if (rules.isEmpty()) {
-            return RuleMatcher.Match.CLEAR;
-        }
+                .collect(Collectors.partitioningBy(rule -> rule.mode() == RuleMode.SHADOW));
+        List<Rule> rules = requireNonNull(rulesByShadow.get(false));
         boolean isBlocked = rules.stream().anyMatch(rule -> rule.action() == Action.BLOCK);
         return new RuleMatcher.Match(
-                isBlocked ? Verdict.BLOCK : Verdict.INSPECT,
-                rules.stream().map(Rule::id).toList());
+                rules.isEmpty() ? Verdict.CLEAR : isBlocked ? Verdict.BLOCK : Verdict.INSPECT,
+                rules.stream().map(Rule::id).toList(),
+                requireNonNull(rulesByShadow.get(true)).stream().map(Rule::id).toList(),
+                /* isShadowTruncated= */ false);
+    }
+
+    /** Returns the match details of the enforcing rules that match {@code row}. */
+    Set<MatchDetail> getDetails(Row row, VersionContents.Content content) {
+        return evaluate(row).matches().stream()
+                .filter(rule -> rule.mode() == RuleMode.ENFORCE && versions.contains(content, rule))
+                .flatMap(rule -> NaiveDetails.listDetails(rule, row.scan).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Evaluates {@code row} wholly under {@code content} and each of its {@code count} predecessors, newest first. */

@@ -83,6 +83,9 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
 
     /** Returns whether {@code name} is all of {@code field}, apart from legal forms. */
     static boolean isWholeName(Text field, Text name) {
+        if (field.getLength() == name.getLength() && field.containsInverted(name)) {
+            return true;
+        }
         return field.contains(name)
                 && findStarts(field, ALL_LEADING, field.getLength()).stream()
                         .anyMatch(start -> field.hasAt(name, start)
@@ -96,6 +99,11 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                 && findStarts(field, LABEL_LEADING, field.getLength()).stream()
                         .anyMatch(start ->
                                 field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
+    }
+
+    static boolean hasCommonFormOrConjunction(Text reading) {
+        return locateForms(reading, COMMON, COMMON).getCore().getLength() < reading.getLength()
+                || findFirstConjunction(reading) < reading.getLength();
     }
 
     static boolean hasTrailingForm(Text reading) {
@@ -206,7 +214,7 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     /** The result keeps a comma, which a comparison ignores in an item. */
-    private static Text invertAtComma(Text name) {
+    static Text invertAtComma(Text name) {
         List<Text> sections = name.splitAtCommas();
         return sections.get(1).joinWithComma(sections.getFirst());
     }

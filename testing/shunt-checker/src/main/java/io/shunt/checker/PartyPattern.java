@@ -7,7 +7,9 @@ record PartyPattern(Text name, Scope scope) {
     enum Scope {
         TOKENS,
         WHOLE_NAME,
-        TRUNCATED
+        TRUNCATED,
+        EDITED,
+        SPLIT
     }
 
     boolean matches(ParsedParty field) {
@@ -15,6 +17,8 @@ record PartyPattern(Text name, Scope scope) {
             case TOKENS ->
                 field.readings().stream().anyMatch(text -> text.contains(name) || text.containsInverted(name));
             case WHOLE_NAME -> field.readings().stream().anyMatch(text -> PartyName.isWholeName(text, name));
+            case EDITED -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasEdited(text, name));
+            case SPLIT -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasSplit(text, name));
             case TRUNCATED -> field.truncatedReadings().stream().anyMatch(text -> PartyName.isTruncation(text, name));
         };
     }

@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import io.shunt.api.Limits;
 import io.shunt.api.FailedRow;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
@@ -27,6 +28,7 @@ final class ResultCheck {
     private final VersionContents.Content content;
     private final PendingQuery query;
     private final QueryResult result;
+    private final boolean hasDetails;
     private final List<Violation> violations = new ArrayList<>();
     private SweepCoverage sweepCoverage = SweepCoverage.NONE;
 
@@ -35,6 +37,7 @@ final class ResultCheck {
         this.content = content;
         this.query = query;
         this.result = result;
+        hasDetails = result.rows().stream().anyMatch(row -> !row.matches().isEmpty());
     }
 
     /** Returns the first violation of each promise. */
@@ -134,7 +137,7 @@ final class ResultCheck {
             return match.verdict() != Verdict.CLEAR;
         }
         List<RuleMatcher.Match> matches = listRecalledMatches(row);
-        return !match.equals(matches.getLast())
+        return !match.withoutShadowRules().equals(matches.getLast().withoutShadowRules())
                 || matches.stream().anyMatch(earlier -> earlier.verdict().compareTo(match.verdict()) < 0);
     }
 
@@ -205,6 +208,19 @@ final class ResultCheck {
                     () -> "gives %s previous_verdict=%s, expected %s"
                             .formatted(row.getLabel(), listed.previousVerdict(), previousVerdict));
         }
+        List<String> shadowRuleIds = oracle.getMatch(row, content).shadowRuleIds();
+        if (!hasShadowRules(listed, shadowRuleIds)) {
+            report(
+                    Promise.P1,
+                    () -> "gives %s shadow_rule_ids=%s and shadow_truncated=%s, expected %s"
+                            .formatted(row.getLabel(), listed.shadowRuleIds(), listed.isShadowTruncated(), shadowRuleIds));
+        }
+        if (hasDetails && !Set.copyOf(listed.matches()).equals(oracle.getDetails(row, content))) {
+            report(
+                    Promise.P1,
+                    () -> "gives %s matches=%s, expected %s"
+                            .formatted(row.getLabel(), listed.matches(), oracle.getDetails(row, content)));
+        }
         if (!hasExpectedOutput(listed, row)) {
             report(
                     Promise.P1,
@@ -218,6 +234,13 @@ final class ResultCheck {
                                     oracle.getScores(row),
                                     row.scan));
         }
+    }
+
+    /** A truncated list is any of the expected rules, in their order. */
+    private static boolean hasShadowRules(ResultRow listed, List<String> expectedIds) {
+        List<String> ids = listed.shadowRuleIds();
+        return ids.size() <= Limits.MAX_SHADOW_RULES_PER_ROW
+                && ids.equals(listed.isShadowTruncated() ? expectedIds.stream().filter(ids::contains).toList() : expectedIds);
     }
 
     private boolean hasExpectedOutput(ResultRow listed, Row row) {

@@ -171,11 +171,23 @@ record Text(
     }
 
     List<Text> splitAtCommas() {
+        return splitAt(commas);
+    }
+
+    List<Text> splitAtHardGaps() {
+        return splitAt(hardGaps);
+    }
+
+    List<String> listTokens() {
+        return splitAt(boundaries).stream().map(Text::characters).filter(token -> !token.isEmpty()).toList();
+    }
+
+    private List<Text> splitAt(BitSet offsets) {
         List<Text> sections = new ArrayList<>();
         int start = 0;
-        for (int comma : commas.stream().toArray()) {
-            sections.add(slice(start, comma));
-            start = comma;
+        for (int offset : offsets.stream().toArray()) {
+            sections.add(slice(start, offset));
+            start = offset;
         }
         sections.add(slice(start, getLength()));
         return sections;

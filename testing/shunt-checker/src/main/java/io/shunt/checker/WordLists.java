@@ -61,6 +61,16 @@ final class WordLists {
     static final List<String> SUFFIXES = splitWords("""
             2nd 3rd 4th esq filho fils hijo ii iii iv jnr jr jun junior md neto phd sen senior snr sobrinho sr v vi
             """);
+    static final List<String> ORGANIZATION_WORDS = splitWords("""
+            agency air airlines airways and army association banco bank brigade brigades bureau center centre committee
+            construction council development electronics energy engineering enterprise enterprises exchange export factory
+            for force forces foundation front fund gas general global group grupo holding holdings import industrial
+            industries industry institute insurance international investment investments lines logistics machinery marine
+            maritime metals ministry movement national of oil organisation organization party petrochemical petroleum plant
+            research service services shipping society solutions steel systems technologies technology the trade trading
+            transport travel trust union university
+            """);
+    static final List<String> PARTICLES = splitWords("abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y");
 
     private WordLists() {}
 

@@ -1,5 +1,7 @@
 package io.shunt.cli.query;
 
+import io.shunt.cli.MatchText;
+import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.FailedRow;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
@@ -39,6 +41,9 @@ final class QueryOptions {
                     "Whether a scan that no worker can score fails the query, or is listed without a verdict. Default: fail.")
     private OnScoreError onScoreError = OnScoreError.FAIL;
 
+    @Option(names = "--match-details", description = "Also show the field and the item by which each rule matched.")
+    private boolean matchDetails;
+
     @Option(names = "--json", description = "Print the result as the HTTP API does.")
     private boolean json;
 
@@ -53,6 +58,10 @@ final class QueryOptions {
 
     boolean isExplained() {
         return explain;
+    }
+
+    boolean hasMatchDetails() {
+        return matchDetails;
     }
 
     OnScoreError getOnScoreError() {
@@ -73,6 +82,9 @@ final class QueryOptions {
         }
         if (!result.rows().isEmpty()) {
             output.println(formatRows(result.rows()));
+        }
+        if (matchDetails && result.rows().stream().anyMatch(row -> !row.matches().isEmpty())) {
+            output.println(formatMatchDetails(result.rows()));
         }
         if (!result.failedRows().isEmpty()) {
             output.println(formatFailedRows(result.failedRows()));
@@ -97,7 +109,15 @@ final class QueryOptions {
                     row.scores().entrySet().stream()
                             .map(score -> score.getKey() + "=" + score.getValue())
                             .collect(Collectors.joining(" ")),
-                    String.join(", ", row.ruleIds()));
+                    MatchText.formatRules(new Match(row.verdict(), row.ruleIds(), row.shadowRuleIds(), row.isShadowTruncated())));
+        }
+        return table.format();
+    }
+
+    private static String formatMatchDetails(List<ResultRow> rows) {
+        TextTable table = new TextTable("PARCEL", "RULE", "FIELD", "ITEM");
+        for (ResultRow row : rows) {
+            row.matches().forEach(detail -> table.addRow(row.parcel(), detail.ruleId(), detail.field(), detail.item()));
         }
         return table.format();
     }

@@ -75,7 +75,7 @@ public final class SweepCommand implements Callable<Integer> {
                 options.getDeadline(),
                 options.isExplained(),
                 /* includeScans= */ false,
-                options.getOnScoreError());
+                options.getOnScoreError(), options.hasMatchDetails());
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);
             options.printResult(

@@ -137,7 +137,7 @@ public final class DecisionsCommand implements Callable<Integer> {
                         decision.scores().values().stream()
                                 .mapToInt(Integer::intValue)
                                 .toArray());
-                if (!match.equals(decision.match())) {
+                if (!match.withoutShadowRules().equals(decision.match().withoutShadowRules())) {
                     throw new IOException("query_id=%s is not reproduced: rule_version=%d gives %s%s"
                             .formatted(
                                     decision.queryId(),

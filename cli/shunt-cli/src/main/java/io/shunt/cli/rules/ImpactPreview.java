@@ -1,5 +1,6 @@
 package io.shunt.cli.rules;
 
+import io.shunt.cli.MatchText;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.OnScoreError;
@@ -117,6 +118,7 @@ final class ImpactPreview {
     /** Returns, for example, {@code block (ivory, horn)}. */
     static String formatMatch(Match match) {
         String verdict = ResultJson.formatVerdict(match.verdict());
-        return match.ruleIds().isEmpty() ? verdict : verdict + " (" + String.join(", ", match.ruleIds()) + ")";
+        String rules = MatchText.formatRules(match);
+        return rules.isEmpty() ? verdict : verdict + " (" + rules + ")";
     }
 }

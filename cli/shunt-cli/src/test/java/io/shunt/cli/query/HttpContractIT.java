@@ -133,6 +133,28 @@ class HttpContractIT {
     }
 
     @Test
+    void listsShadowRulesAndTheDetailsOfFuzzyAndWholeNames() {
+        changeRules("""
+                "upsert": [{"id": "fuzzy", "action": "block", "party": "Bank Velma", "match": "fuzzy"},
+                           {"id": "whole", "action": "inspect", "party": "IAN LIMITED", "match": "whole_name"},
+                           {"id": "trial", "action": "block", "party": "Tarvelli", "mode": "shadow"}]
+                """).assertSuccess();
+        screen(
+                        formatScan(47, "a", ", \"shipper\": \"Bank Vema\", \"consignee\": \"Ian Ltd\""),
+                        formatScan(47, "b", ", \"shipper\": \"Ian Tarvelli\""))
+                .assertSuccess();
+
+        JsonNode result = sweep(47, ", \"include\": \"all\", \"match_details\": true").assertSuccess();
+        changeRules("\"delete\": [\"fuzzy\", \"whole\", \"trial\"]").assertSuccess();
+
+        assertThat(result.path("rows").valueStream().map(row -> "%s %s %s"
+                        .formatted(row.path("verdict").asString(), row.path("shadow_rule_ids"), row.path("matches"))))
+                .containsExactlyInAnyOrder("clear [\"trial\"] ", """
+                        block  [{"rule_id":"fuzzy","field":"shipper","item":"Bank Velma"},\
+                        {"rule_id":"whole","field":"consignee","item":"IAN LIMITED"}]""");
+    }
+
+    @Test
     void sweepsAHalfOpenRangeWithFilters() {
         String scans = String.join(
                 ",",

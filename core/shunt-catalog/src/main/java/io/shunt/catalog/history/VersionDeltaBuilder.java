@@ -52,6 +52,7 @@ public final class VersionDeltaBuilder {
             builder.addChange(version.getDelta(), version.getInfo().getVersion());
         }
         builder.addChange(proposal, toVersion + 1);
+        request.getRuleIdsList().forEach(id -> builder.openFormById.computeIfAbsent(id, builder::createFirstForm));
         builder.openFormById.values().forEach(form -> builder.closeForm(form, toVersion + 1));
         return builder.delta
                 .setFromVersion(request.getFromVersion())
@@ -82,13 +83,11 @@ public final class VersionDeltaBuilder {
     private void replaceForm(String id, ByteString rule, long version) {
         RuleForm.Builder previous =
                 openFormById.put(id, RuleForm.newBuilder().setRule(rule).setFirstVersion(version));
-        closeForm(
-                previous != null
-                        ? previous
-                        : RuleForm.newBuilder()
-                                .setRule(firstTable.findRule(id))
-                                .setFirstVersion(request.getFromVersion()),
-                version - 1);
+        closeForm(previous != null ? previous : createFirstForm(id), version - 1);
+    }
+
+    private RuleForm.Builder createFirstForm(String id) {
+        return RuleForm.newBuilder().setRule(firstTable.findRule(id)).setFirstVersion(request.getFromVersion());
     }
 
     private void closeForm(RuleForm.Builder form, long lastVersion) {

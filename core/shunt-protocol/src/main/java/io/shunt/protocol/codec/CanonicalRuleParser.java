@@ -1,5 +1,7 @@
 package io.shunt.protocol.codec;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -60,8 +62,9 @@ public final class CanonicalRuleParser {
         input.popLimit(outerLimit);
         tag = input.readTag();
         String source = readNonEmptyText(RuleRecord.SOURCE_FIELD_NUMBER);
+        Long isShadow = readNumber(RuleRecord.IS_SHADOW_FIELD_NUMBER, 1, 1);
         return hasCanonicalValues && canonicalSize == size
-                ? new Rule(id, blocks == null ? Action.INSPECT : Action.BLOCK, note, conditions, source)
+                ? new Rule(id, blocks == null ? Action.INSPECT : Action.BLOCK, note, conditions, source, isShadow == null ? RuleMode.ENFORCE : RuleMode.SHADOW)
                 : null;
     }
 
@@ -82,7 +85,13 @@ public final class CanonicalRuleParser {
                 readInteger(ConditionsRecord.MIN_SCORE_FIELD_NUMBER),
                 readList(ConditionsRecord.MISSING_FIELD_NUMBER),
                 readList(ConditionsRecord.EXCEPT_PARTY_FIELD_NUMBER),
-                /* parcel= */ List.of());
+                /* parcel= */ List.of(),
+                readMatch());
+    }
+
+    private NameMatch readMatch() throws IOException {
+        Long number = readNumber(ConditionsRecord.MATCH_FIELD_NUMBER, 1, ConditionsRecord.NameMatch.FUZZY_VALUE);
+        return number == null || !hasCanonicalValues ? NameMatch.TOKENS : RuleCodec.decodeMatch(number.intValue());
     }
 
     private List<String> readList(int fieldNumber) throws IOException {

@@ -1,5 +1,6 @@
 package io.shunt.protocol.codec;
 
+import io.shunt.api.MatchDetail;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -39,11 +40,12 @@ public final class RowVerdictCodec {
             RuleMatcher.Match match,
             boolean includesScan) {
         List<String> ruleIds = match.ruleIds();
-        int maxSize = MAX_FIXED_BYTES + 2 * payload.size() + MAX_FIELD_OVERHEAD_BYTES * scores.length;
-        for (int index = 0; index < ruleIds.size(); index++) {
-            maxSize += MAX_FIELD_OVERHEAD_BYTES
-                    + MAX_UTF8_BYTES_PER_CHAR * ruleIds.get(index).length();
-        }
+        List<String> shadowRuleIds = match.shadowRuleIds();
+        int maxSize = MAX_FIXED_BYTES
+                + 2 * payload.size()
+                + MAX_FIELD_OVERHEAD_BYTES * scores.length
+                + computeMaxSize(ruleIds)
+                + computeMaxSize(shadowRuleIds);
         byte[] buffer = maxSize <= scratch.length ? scratch : new byte[maxSize];
         CodedOutputStream output = CodedOutputStream.newInstance(buffer);
         ScanFields scan = parser.locateFields(payload);
@@ -70,10 +72,24 @@ public final class RowVerdictCodec {
             if (includesScan) {
                 output.writeBytes(RowVerdict.SCAN_FIELD_NUMBER, payload);
             }
+            for (int index = 0; index < shadowRuleIds.size(); index++) {
+                output.writeString(RowVerdict.SHADOW_RULE_IDS_FIELD_NUMBER, shadowRuleIds.get(index));
+            }
+            if (match.isShadowTruncated()) {
+                output.writeBool(RowVerdict.IS_SHADOW_TRUNCATED_FIELD_NUMBER, true);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return ByteString.copyFrom(buffer, 0, output.getTotalBytesWritten());
+    }
+
+    private static int computeMaxSize(List<String> ruleIds) {
+        int size = 0;
+        for (int index = 0; index < ruleIds.size(); index++) {
+            size += MAX_FIELD_OVERHEAD_BYTES + MAX_UTF8_BYTES_PER_CHAR * ruleIds.get(index).length();
+        }
+        return size;
     }
 
     public static ByteString addPreviousVerdict(ByteString row, Verdict verdict) {
@@ -81,6 +97,15 @@ public final class RowVerdictCodec {
                 .setPreviousVerdict(verdict.name())
                 .build()
                 .toByteString());
+    }
+
+    public static ByteString addDetails(ByteString row, List<MatchDetail> details) {
+        RowVerdict.Builder fields = RowVerdict.newBuilder();
+        details.forEach(detail -> fields.addDetails(RowVerdict.Detail.newBuilder()
+                .setRuleId(detail.ruleId())
+                .setField(detail.field())
+                .setItem(detail.item())));
+        return row.concat(fields.build().toByteString());
     }
 
     public static RowVerdict decode(ByteString row) {
@@ -108,10 +133,12 @@ public final class RowVerdictCodec {
     }
 
     public static RuleMatcher.Match decodeMatch(RowVerdict row) {
-        return row.getRuleIdsCount() == 0
-                ? RuleMatcher.Match.CLEAR
-                : new RuleMatcher.Match(
-                        row.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT, List.copyOf(row.getRuleIdsList()));
+        Verdict flaggedVerdict = row.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
+        return new RuleMatcher.Match(
+                row.getRuleIdsCount() == 0 ? Verdict.CLEAR : flaggedVerdict,
+                List.copyOf(row.getRuleIdsList()),
+                List.copyOf(row.getShadowRuleIdsList()),
+                row.getIsShadowTruncated());
     }
 
     /** Returns an item for every scorer, which is null if the row omits its score. */

@@ -1,5 +1,7 @@
 package io.shunt.protocol.codec;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -26,6 +28,7 @@ public final class RuleCodec {
                 .setNote(checkText(rule.note()))
                 .setConditions(encode(rule.conditions()))
                 .setSource(checkText(rule.source()))
+                .setIsShadow(rule.mode() == RuleMode.SHADOW)
                 .build();
     }
 
@@ -59,7 +62,8 @@ public final class RuleCodec {
         if (conditions.minScore() != null) {
             record.setMinScore(conditions.minScore());
         }
-        return record.build();
+        return record.setMatch(ConditionsRecord.NameMatch.valueOf(conditions.match().name()))
+                .build();
     }
 
     private static void addItems(
@@ -85,7 +89,8 @@ public final class RuleCodec {
                 record.getBlocks() ? Action.BLOCK : Action.INSPECT,
                 record.getNote(),
                 decode(record.getConditions()),
-                record.getSource());
+                record.getSource(),
+                record.getIsShadow() ? RuleMode.SHADOW : RuleMode.ENFORCE);
     }
 
     public static Conditions decode(ConditionsRecord record) {
@@ -104,6 +109,16 @@ public final class RuleCodec {
                 record.hasMinScore() ? record.getMinScore() : null,
                 record.getMissingList(),
                 record.getExceptPartyList(),
-                record.getParcelList());
+                record.getParcelList(),
+                decodeMatch(record.getMatchValue()));
+    }
+
+    static NameMatch decodeMatch(int number) {
+        return switch (number) {
+            case ConditionsRecord.NameMatch.TOKENS_VALUE -> NameMatch.TOKENS;
+            case ConditionsRecord.NameMatch.WHOLE_NAME_VALUE -> NameMatch.WHOLE_NAME;
+            case ConditionsRecord.NameMatch.FUZZY_VALUE -> NameMatch.FUZZY;
+            default -> throw ShuntException.invalidArgument("match=" + number + " is unknown");
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.protocol.codec;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -28,9 +30,10 @@ class CanonicalRuleParserTest {
                 .minScore(Integer.MAX_VALUE)
                 .missing("hs_code")
                 .exceptParty("Nora Berg")
+                .match(NameMatch.FUZZY)
                 .build();
         return List.of(
-                new Rule("all", Action.BLOCK, "n".repeat(130), everyCondition, "ofac"),
+                new Rule("all", Action.BLOCK, "n".repeat(130), everyCondition, "ofac", RuleMode.SHADOW),
                 new Rule(
                         "a",
                         Action.INSPECT,
@@ -63,6 +66,14 @@ class CanonicalRuleParserTest {
             }
         }
         assertThat(CanonicalRuleParser.parse(encoded.concat(toBytes(0x78, 1)))).isNull();
+    }
+
+    /** The content hash of a stored version covers these bytes. */
+    @Test
+    void encodesNoFieldAtItsDefault() {
+        var rule = new Rule("a", Action.BLOCK, "", Conditions.builder().party("b").build());
+
+        assertThat(encode(rule)).isEqualTo(toBytes(0x0A, 1, 'a', 0x10, 1, 0x22, 3, 0x0A, 1, 'b'));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.shunt.query.execution;
 
+import io.shunt.query.execution.result.ExplainerCache;
+import io.shunt.query.execution.result.DetailedAggregation;
+import io.shunt.query.plan.Snapshot;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.RowVerdictCodec;
@@ -50,6 +53,7 @@ public final class QueryTracker {
     private final TickSchedule ticks = new TickSchedule();
 
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
+    private final ExplainerCache explainers = new ExplainerCache();
 
     public QueryTracker(
             NodeContext context,
@@ -94,6 +98,15 @@ public final class QueryTracker {
 
     public Aggregation aggregateRows(RowPipeline pipeline, List<Row> rows) {
         return new RowAggregation(pipeline, rows, rowCodec);
+    }
+
+    /** Adds match details if {@code request} asks for them. The parts of a sweep add their own. */
+    Aggregation addDetails(Aggregation aggregation, Snapshot snapshot, ClientRequest request) {
+        boolean needsDetails = request.message().getScreen().getMatchDetails()
+                || request.message().getSweep().getMatchDetails();
+        return needsDetails && aggregation instanceof RowAggregation rows
+                ? new DetailedAggregation(rows, explainers, snapshot, request)
+                : aggregation;
     }
 
     public int getRunningCount() {

@@ -1,5 +1,7 @@
 package io.shunt.rules.format;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -15,11 +17,15 @@ public final class RuleBuilder {
     private String note = "";
     private String source = "";
     private @Nullable String action;
+    private String mode = RuleMode.ENFORCE.name();
+    private String match = NameMatch.TOKENS.name();
 
     public void setText(RuleField field, String text) {
         switch (field) {
             case ID -> id = text;
             case ACTION -> action = text;
+            case MODE -> mode = text;
+            case MATCH -> match = text;
             case NOTE -> note = text;
             case SOURCE -> source = text;
             case SCORER -> conditions.scorer(text);
@@ -63,7 +69,7 @@ public final class RuleBuilder {
     }
 
     Conditions buildConditions() {
-        return conditions.build();
+        return conditions.match(RuleField.MATCH.parseConstant(match, NameMatch.values())).build();
     }
 
     public Rule build() {
@@ -73,11 +79,12 @@ public final class RuleBuilder {
         if (action == null) {
             throw ShuntException.invalidArgument("rule " + RuleField.quote(id) + ": action is required");
         }
-        for (Action candidate : Action.values()) {
-            if (candidate.name().equalsIgnoreCase(action)) {
-                return new Rule(id, candidate, note, conditions.build(), source);
-            }
-        }
-        throw RuleField.ACTION.createError(action, "is invalid, expected \"inspect\" or \"block\"");
+        return new Rule(
+                id,
+                RuleField.ACTION.parseConstant(action, Action.values()),
+                note,
+                buildConditions(),
+                source,
+                RuleField.MODE.parseConstant(mode, RuleMode.values()));
     }
 }

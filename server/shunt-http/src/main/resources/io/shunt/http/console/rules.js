@@ -133,8 +133,8 @@ async function loadMatches(parameters) {
   getElement('match-count').textContent = `${start}${formatCount(end)} of ${formatCount(result.match_count)} in version ${result.version}`;
   const rows = result.rules.map(rule => createElement('tr', {}, createCells(
     createId(rule),
-    createBadge(rule.action === 'block' ? 'red' : 'amber', rule.action),
-    createFields(rule, ['id', 'action', 'note']),
+    createActionBadge(rule),
+    createFields(rule, ['id', 'action', 'mode', 'note']),
     createElement('span', {class: 'wrap muted'}, rule.note ?? ''))));
   getElement('matches').replaceChildren(rows.length > 0
     ? createTable(['Id', 'Action', 'Conditions', 'Note'], rows)
@@ -144,6 +144,10 @@ async function loadMatches(parameters) {
 const formatValue = value => [value ?? []].flat().join(' | ');
 
 const createId = rule => createElement('code', {class: 'wrap'}, rule.id);
+
+const createActionBadge = rule => rule.mode === 'shadow'
+  ? createBadge('gray', `shadow ${rule.action}`)
+  : createBadge(rule.action === 'block' ? 'red' : 'amber', rule.action);
 
 const createField = (name, ...content) => createElement('span', {class: 'field'}, createElement('span', {class: 'muted'}, name), ' ', ...content);
 

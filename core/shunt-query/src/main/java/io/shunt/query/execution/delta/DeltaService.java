@@ -1,5 +1,8 @@
 package io.shunt.query.execution.delta;
 
+import java.util.Collection;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -192,6 +195,39 @@ public final class DeltaService {
                     releaseSharedDeltas(pipeline);
                     onFailure.accept(failure);
                 });
+    }
+
+    /**
+     * Reads the forms of {@code ruleIds} under {@code target} and after {@code proposal}, and passes them to {@code compiler}
+     * in the background. Then it runs one of the callbacks, unless {@code isAbandoned} is true.
+     */
+    public <T> void readRules(
+            Snapshot target,
+            Collection<String> ruleIds,
+            ByteString proposal,
+            long timeoutNanos,
+            BooleanSupplier isAbandoned,
+            Function<VersionDelta, T> compiler,
+            Consumer<T> onSuccess,
+            Consumer<Failure> onFailure) {
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setGetDelta(GetDelta.newBuilder()
+                        .setFromVersion(target.ruleVersion())
+                        .setToVersion(target.ruleVersion())
+                        .addAllRuleIds(ruleIds)
+                        .setMaxBytes(Limits.MAX_DETAIL_BYTES))
+                .setPayload(proposal)
+                .build();
+        var _ = source.readDelta(request, timeoutNanos, isAbandoned, response -> {
+            if (response.hasFailure()) {
+                onFailure.accept(response.getFailure());
+            } else if (!isAbandoned.getAsBoolean()) {
+                runInBackground(
+                        () -> compiler.apply(parseDelta(response.getPayload(), target.ruleVersion(), target)),
+                        onSuccess,
+                        onFailure);
+            }
+        });
     }
 
     public void releaseSharedDeltas(RowPipeline pipeline) {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.Aggregate} in steps, so that a large result does not delay other queries. */
-public sealed interface Aggregation permits RowAggregation, PartAggregation {
+public sealed interface Aggregation permits RowAggregation, DetailedAggregation, PartAggregation {
     int TARGET_PAGE_BYTES = 128 << 10;
 
     boolean isFinished();

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.result;
 
+import io.shunt.protocol.codec.MatchCodec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,7 +9,6 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
-import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.admission.MemoryBudget;
@@ -49,9 +49,8 @@ public final class MatchPool {
 
     private DeltaIndex.CountedMatch decodeRuleIds(ByteString encoding) {
         TaskOutput.Match decoded = CatalogCodec.parse(TaskOutput.Match.parser(), encoding);
-        Verdict verdict = decoded.getBlocked() ? Verdict.BLOCK : Verdict.INSPECT;
         return new DeltaIndex.CountedMatch(
-                shareMatch(new RuleMatcher.Match(verdict, decoded.getRuleIdsList())), decoded.getBlockingRuleCount());
+                shareMatch(MatchCodec.decode(decoded, decoded.getRuleIdsList())), decoded.getBlockingRuleCount());
     }
 
     /** Returns the equal of {@code match} that a row retains instead of {@code previous}, or throws {@link ShuntException}. */
@@ -65,7 +64,7 @@ public final class MatchPool {
                             .formatted(Limits.MAX_MATCHES_PER_QUERY));
         }
         memory.reserve(estimateHeapBytes(match) - estimateHeapBytes(released));
-        return match.ruleIds().isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
+        return match.isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
     }
 
     /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
@@ -85,11 +84,15 @@ public final class MatchPool {
         if (sharedMatch != null) {
             return sharedMatch;
         }
-        String[] sharedIds = new String[match.ruleIds().size()];
-        Arrays.setAll(
-                sharedIds, index -> ruleIds.computeIfAbsent(match.ruleIds().get(index), id -> id));
-        sharedMatch = new RuleMatcher.Match(match.verdict(), List.of(sharedIds));
+        sharedMatch = new RuleMatcher.Match(
+                match.verdict(), shareIds(match.ruleIds()), shareIds(match.shadowRuleIds()), match.isShadowTruncated());
         matches.put(sharedMatch, sharedMatch);
         return sharedMatch;
+    }
+
+    private List<String> shareIds(List<String> ids) {
+        String[] sharedIds = new String[ids.size()];
+        Arrays.setAll(sharedIds, index -> ruleIds.computeIfAbsent(ids.get(index), id -> id));
+        return List.of(sharedIds);
     }
 }

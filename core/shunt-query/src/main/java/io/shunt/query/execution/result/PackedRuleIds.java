@@ -1,11 +1,11 @@
 package io.shunt.query.execution.result;
 
+import io.shunt.protocol.codec.MatchCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.RuleMatcher;
-import io.shunt.api.Verdict;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.rules.DeltaIndex;
 import java.io.IOException;
@@ -40,8 +40,7 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
         int[] offsets = new int[2 * MAX_INLINE_COUNT];
         int offsetCount = 0;
         long textBytes = 0;
-        boolean isBlocked = false;
-        int blockingRuleCount = 0;
+        TaskOutput.Match.Builder otherFields = TaskOutput.Match.newBuilder();
         try {
             for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
                 switch (WireFormat.getTagFieldNumber(tag)) {
@@ -55,8 +54,10 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
                         offsets[offsetCount++] = input.getTotalBytesRead();
                         textBytes += length;
                     }
-                    case TaskOutput.Match.BLOCKED_FIELD_NUMBER -> isBlocked = input.readBool();
-                    case TaskOutput.Match.BLOCKING_RULE_COUNT_FIELD_NUMBER -> blockingRuleCount = input.readUInt32();
+                    case TaskOutput.Match.BLOCKED_FIELD_NUMBER -> otherFields.setBlocked(input.readBool());
+                    case TaskOutput.Match.BLOCKING_RULE_COUNT_FIELD_NUMBER -> otherFields.setBlockingRuleCount(input.readUInt32());
+                    case TaskOutput.Match.SHADOW_RULE_IDS_FIELD_NUMBER -> otherFields.addShadowRuleIds(input.readString());
+                    case TaskOutput.Match.IS_SHADOW_TRUNCATED_FIELD_NUMBER -> otherFields.setIsShadowTruncated(input.readBool());
                     default -> input.skipField(tag);
                 }
             }
@@ -65,20 +66,14 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
         }
         var ruleIds = new PackedRuleIds(encoding, offsets, offsetCount / 2, textBytes);
         return new DeltaIndex.CountedMatch(
-                new RuleMatcher.Match(isBlocked ? Verdict.BLOCK : Verdict.INSPECT, ruleIds), blockingRuleCount);
+                MatchCodec.decode(otherFields, ruleIds), otherFields.getBlockingRuleCount());
     }
 
     /** Returns an equal of {@code match} that the event loop can retain in constant time. */
     public static DeltaIndex.CountedMatch packIfLarge(DeltaIndex.CountedMatch match) {
         return !isLarge(match.match())
                 ? match
-                : wrapMatch(TaskOutput.Match.newBuilder()
-                                .setBlocked(match.match().verdict() == Verdict.BLOCK)
-                                .setBlockingRuleCount(match.blockingRuleCount())
-                                .addAllRuleIds(match.match().ruleIds())
-                                .build()
-                                .toByteArray())
-                        .withDemand(match.demand());
+                : wrapMatch(MatchCodec.encode(match.match(), match.blockingRuleCount()).toByteArray()).withDemand(match.demand());
     }
 
     static boolean isLarge(RuleMatcher.Match match) {

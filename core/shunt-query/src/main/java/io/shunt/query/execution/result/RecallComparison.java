@@ -65,7 +65,7 @@ public final class RecallComparison {
                 pinned.translate(forms, pinnedVersion, resultVersion).match();
         RuleMatcher.Match previousMatch =
                 pinned.translate(forms, pinnedVersion, sinceVersion).match();
-        boolean isListed = !match.equals(previousMatch)
+        boolean isListed = !match.withoutShadowRules().equals(previousMatch.withoutShadowRules())
                 || pinned.findMildestVerdict(forms, pinnedVersion, sinceVersion, resultVersion) != match.verdict();
         return new Difference(
                 isListed,

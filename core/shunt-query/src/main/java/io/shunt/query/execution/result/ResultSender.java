@@ -119,6 +119,14 @@ public final class ResultSender implements Cancellable {
                 : "cause=transfer: the result was still being sent";
     }
 
+    ResultSummary.Builder getSummary() {
+        return summary;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
     void resume() {
         query.runStep(this::sendPages);
     }

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.result;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -46,6 +47,7 @@ public final class RowAggregation implements Aggregation {
     private @Nullable ByteString largeRow;
 
     private ResultSummary.@Nullable PackedCounts packedCounts;
+    private BiConsumer<ByteString, RuleMatcher.Match> rowListener = (_, _) -> {};
     private int joinedRowCount;
     private long rowBytes;
     private int nextRowIndex;
@@ -59,6 +61,15 @@ public final class RowAggregation implements Aggregation {
         this.comparison = pipeline.findComparison();
         this.differences = comparison == null ? null : comparison.createDifferences(rows);
         this.isPart = pipeline.getLane() == Lane.SWEEP;
+    }
+
+    /** {@code listener} gets the scan and the match of each row that {@link #takePage} lists. */
+    void setRowListener(BiConsumer<ByteString, RuleMatcher.Match> listener) {
+        rowListener = listener;
+    }
+
+    DeltaService getDeltaService() {
+        return deltas;
     }
 
     @Override
@@ -185,6 +196,7 @@ public final class RowAggregation implements Aggregation {
         }
         ByteString encoding = largeRow != null ? largeRow : encodeRow(row, row.scores, match, codec);
         largeRow = null;
+        rowListener.accept(row.payload, match);
         return encoding;
     }
 

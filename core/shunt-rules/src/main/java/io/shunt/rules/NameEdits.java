@@ -1,0 +1,134 @@
+package io.shunt.rules;
+
+import java.util.stream.Stream;
+
+/** Compares a field with a misspelled name, as "Fuzzy names" in docs/matching-specification.md defines. */
+final class NameEdits {
+    static final int MIN_WORD_LENGTH = 5;
+
+    private NameEdits() {}
+
+    static boolean hasEditableWord(String phrase) {
+        for (int start = 0; start < phrase.length(); start = findWordEnd(phrase, start) + 1) {
+            if (isEditable(phrase, start, findWordEnd(phrase, start))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the phrase in a range of {@code phrases} occurs in {@code field} after one edit. */
+    static boolean containsEdited(NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd) {
+        for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
+            if (mayBeEdited(field, start, phrases, phraseStart, phraseEnd)
+                    && isEdited(field, start, phrases.subSequence(phraseStart, phraseEnd).toString())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code field} has the two tokens of a phrase with one other between them. */
+    static boolean containsSplit(NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd) {
+        String[] words = phrases.subSequence(phraseStart, phraseEnd).toString().split(" ", -1);
+        for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
+            int firstEnd = field.findTokenEnd(start);
+            int middleEnd = firstEnd < field.length() ? field.findTokenEnd(firstEnd + 1) : firstEnd;
+            if (middleEnd < field.length()
+                    && field.getPhrase(start, firstEnd).equals(words[0])
+                    && field.getPhrase(middleEnd + 1, field.findTokenEnd(middleEnd + 1)).equals(words[1])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Ignores gaps and allocates nothing, because most candidates share only half of their letters with the field. */
+    private static boolean mayBeEdited(NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+        int index = start;
+        int phraseIndex = phraseStart;
+        while (phraseIndex < end && index < field.length() && field.charAt(index) == phrases.charAt(phraseIndex)) {
+            index = findNextLetter(field, index);
+            phraseIndex = findNextLetter(phrases, phraseIndex, end);
+        }
+        int next = findNextLetter(field, index);
+        int phraseNext = findNextLetter(phrases, phraseIndex, end);
+        // After a substitution or a transposition, the letters agree from the second next on.
+        return startsWithLetters(field, index, phrases, phraseNext, end)
+                || startsWithLetters(field, next, phrases, phraseIndex, end)
+                || startsWithLetters(field, findNextLetter(field, next), phrases, findNextLetter(phrases, phraseNext, end), end);
+    }
+
+    private static boolean startsWithLetters(NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+        int index = start;
+        for (int phraseIndex = phraseStart; phraseIndex < end; phraseIndex = findNextLetter(phrases, phraseIndex, end)) {
+            if (index >= field.length() || field.charAt(index) != phrases.charAt(phraseIndex)) {
+                return false;
+            }
+            index = findNextLetter(field, index);
+        }
+        return true;
+    }
+
+    /** Tries the edits at each offset up to the first letter that differs, with the field's letter at that offset. */
+    private static boolean isEdited(NormalizedText field, int start, String phrase) {
+        int index = start;
+        for (int wordStart = 0; wordStart < phrase.length(); wordStart = findWordEnd(phrase, wordStart) + 1) {
+            int wordEnd = findWordEnd(phrase, wordStart);
+            boolean isEditable = isEditable(phrase, wordStart, wordEnd);
+            for (int offset = wordStart; offset <= wordEnd; offset++) {
+                String letter = index < field.length() ? String.valueOf(field.charAt(index)) : "";
+                if (isEditable
+                        && listEdits(phrase, offset, wordEnd, letter)
+                                .anyMatch(edit -> field.findMatchEnd(start, edit, 0, edit.length()) <= field.length())) {
+                    return true;
+                }
+                if (offset < wordEnd) {
+                    if (letter.isEmpty() || letter.charAt(0) != phrase.charAt(offset)) {
+                        return false;
+                    }
+                    index = findNextLetter(field, index);
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns the insertion of {@code letter} at {@code offset} and, inside the word, the other three edits. */
+    private static Stream<String> listEdits(String phrase, int offset, int wordEnd, String letter) {
+        String head = phrase.substring(0, offset);
+        Stream.Builder<String> edits = Stream.<String>builder().add(head + letter + phrase.substring(offset));
+        if (offset < wordEnd) {
+            edits.add(head + phrase.substring(offset + 1)).add(head + letter + phrase.substring(offset + 1));
+        }
+        if (offset + 1 < wordEnd) {
+            edits.add(head + phrase.charAt(offset + 1) + phrase.charAt(offset) + phrase.substring(offset + 2));
+        }
+        return edits.build();
+    }
+
+    private static boolean isEditable(String phrase, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (Terms.isDigit(phrase.charAt(index)) || Character.isSurrogate(phrase.charAt(index))) {
+                return false;
+            }
+        }
+        return end - start >= MIN_WORD_LENGTH;
+    }
+
+    private static int findWordEnd(String phrase, int start) {
+        int end = start;
+        while (end < phrase.length() && !NormalizedText.isGap(phrase.charAt(end))) {
+            end++;
+        }
+        return end;
+    }
+
+    private static int findNextLetter(NormalizedText field, int index) {
+        return index + (index + 1 < field.length() && NormalizedText.isGap(field.charAt(index + 1)) ? 2 : 1);
+    }
+
+    private static int findNextLetter(CharSequence phrases, int index, int end) {
+        return index + (index + 1 < end && NormalizedText.isGap(phrases.charAt(index + 1)) ? 2 : 1);
+    }
+}

@@ -1,0 +1,88 @@
+package io.shunt.rules;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Finds the shorter and longer forms of a person's name, as "Fuzzy names" in docs/matching-specification.md defines. */
+final class PersonalNames {
+    // A test compares these lists with docs/matching-specification.md.
+    static final Set<String> ORGANIZATION_WORDS = Set.of("""
+            agency air airlines airways and army association banco bank brigade brigades bureau center centre committee
+            construction council development electronics energy engineering enterprise enterprises exchange export factory
+            for force forces foundation front fund gas general global group grupo holding holdings import industrial
+            industries industry institute insurance international investment investments lines logistics machinery marine
+            maritime metals ministry movement national of oil organisation organization party petrochemical petroleum plant
+            research service services shipping society solutions steel systems technologies technology the trade trading
+            transport travel trust union university
+            """.split("\\s"));
+    static final Set<String> PARTICLES =
+            Set.of("abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y".split(" "));
+
+    private static final int MAX_WORD_COUNT = 6;
+
+    private PersonalNames() {}
+
+    /** Passes each form as a marked phrase, if {@code name} may be a person's. */
+    static void forEachShortForm(NormalizedText name, Consumer<String> action) {
+        int comma = name.findComma(0);
+        List<String> words = splitWords(name, 0, name.length());
+        if (words.size() > MAX_WORD_COUNT
+                || !Collections.disjoint(words, ORGANIZATION_WORDS)
+                || name.toString().chars().anyMatch(Character::isDigit)
+                || name.findConjunction() < name.length()
+                || LegalForms.COMMON.getCore(name).length() < name.length()) {
+            return;
+        }
+        if (comma == name.length()) {
+            addForms(words, action);
+            return;
+        }
+        List<String> familyName = splitWords(name, 0, comma);
+        List<String> givenNames = splitWords(name, comma + 1, name.findComma(comma + 1));
+        addForms(concatenate(givenNames, familyName), action);
+        for (List<String> given : List.of(givenNames, givenNames.subList(0, 1))) {
+            for (List<String> family : List.of(familyName, familyName.subList(0, Math.max(1, familyName.size() - 1)))) {
+                if (!PARTICLES.contains(family.getLast()) && !PARTICLES.contains(given.getLast())) {
+                    action.accept(String.join(" ", concatenate(given, family)));
+                    action.accept(String.join(" ", concatenate(family, given)));
+                }
+            }
+        }
+    }
+
+    /** {@code words} start with the given name. */
+    private static void addForms(List<String> words, Consumer<String> action) {
+        int count = words.size();
+        if (count == 2 && String.join("", words).chars().noneMatch(character -> NormalizedText.isGap((char) character))) {
+            action.accept(NameScope.SPLIT.markPhrase(String.join(" ", words)));
+        }
+        for (int index = 1; index < count - 1; index++) {
+            List<String> head = words.subList(0, index);
+            if (!PARTICLES.contains(head.getLast())) {
+                action.accept(String.join(" ", concatenate(head, words.subList(index + 1, count))));
+                action.accept(String.join(" ", concatenate(head, words.subList(count - 1, count))));
+            }
+        }
+        // "Juan Carlos Garcia" is not "Juan Carlos Lopez", so a name without its last word must be the whole field.
+        if (count > 2 && !PARTICLES.contains(words.get(count - 2))) {
+            action.accept(NameScope.WHOLE_NAME.markPhrase(String.join(" ", words.subList(0, count - 1))));
+            if (!PARTICLES.contains(words.getFirst())) {
+                action.accept(NameScope.WHOLE_NAME.markPhrase(words.getFirst() + " " + words.get(count - 2)));
+            }
+        }
+    }
+
+    /** A word can have soft gaps, as in {@code al-Rashid}. */
+    private static List<String> splitWords(NormalizedText name, int start, int end) {
+        return List.of(name.getPhrase(start, end).split(" ", -1));
+    }
+
+    private static List<String> concatenate(List<String> first, List<String> second) {
+        List<String> words = new ArrayList<>(first);
+        words.addAll(second);
+        return words;
+    }
+}

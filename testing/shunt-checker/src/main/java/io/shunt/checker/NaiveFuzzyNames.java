@@ -1,0 +1,143 @@
+package io.shunt.checker;
+
+import io.shunt.checker.PartyPattern.Scope;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Implements "Fuzzy names" of docs/matching-specification.md, by trying every edit. */
+final class NaiveFuzzyNames {
+    private NaiveFuzzyNames() {}
+
+    /** Returns what {@code match: fuzzy} adds for a reading of an item. */
+    static Stream<PartyPattern> listPatterns(Text reading) {
+        List<PartyPattern> patterns = new ArrayList<>();
+        PartyName.expandVariants(reading).forEach(variant -> patterns.add(new PartyPattern(variant, Scope.EDITED)));
+        List<Text> words = reading.splitAtHardGaps();
+        if (words.size() <= 6
+                && words.stream().noneMatch(word -> isListed(word, WordLists.ORGANIZATION_WORDS))
+                && reading.characters().chars().noneMatch(Character::isDigit)
+                && !PartyName.hasCommonFormOrConjunction(reading)) {
+            if (reading.hasComma()) {
+                List<Text> sections = reading.splitAtCommas();
+                addInvertedForms(sections.get(1).splitAtHardGaps(), sections.getFirst().splitAtHardGaps(), patterns);
+            } else {
+                addForms(words, patterns);
+            }
+        }
+        return patterns.stream();
+    }
+
+    static boolean hasEdited(Text field, Text name) {
+        int[] boundaries = name.boundaries().stream().toArray();
+        return listOrders(field).anyMatch(order -> IntStream.range(1, boundaries.length)
+                .filter(index -> name.characters()
+                        .substring(boundaries[index - 1], boundaries[index])
+                        .matches("[^0-9\\x{10000}-\\x{10FFFF}]{5,}"))
+                .anyMatch(index -> hasEditedToken(order, name, boundaries[index - 1], boundaries[index])));
+    }
+
+    static boolean hasSplit(Text field, Text name) {
+        List<String> expected = name.listTokens();
+        return listOrders(field).map(Text::listTokens).anyMatch(tokens -> IntStream.range(2, tokens.size())
+                .anyMatch(index -> List.of(tokens.get(index - 2), tokens.get(index)).equals(expected)));
+    }
+
+    private static Stream<Text> listOrders(Text field) {
+        return field.hasComma() ? Stream.of(field, PartyName.invertAtComma(field)) : Stream.of(field);
+    }
+
+    private static boolean hasEditedToken(Text field, Text name, int start, int end) {
+        String before = name.characters().substring(0, start);
+        String after = name.characters().substring(end);
+        String token = name.characters().substring(start, end);
+        return field.boundaries().stream()
+                .filter(offset -> field.characters().startsWith(before, offset))
+                .anyMatch(offset -> IntStream.rangeClosed(token.length() - 1, token.length() + 1)
+                        .filter(length -> field.characters().startsWith(after, offset + start + length))
+                        .mapToObj(length -> field.characters().substring(offset + start, offset + start + length))
+                        .anyMatch(edited -> isWithinOneEdit(token, edited)
+                                && field.hasAt(replaceToken(name, start, end, edited), offset)));
+    }
+
+    /** Computes the Damerau-Levenshtein distance. */
+    private static boolean isWithinOneEdit(String left, String right) {
+        int[][] distances = new int[left.length() + 1][right.length() + 1];
+        for (int row = 0; row <= left.length(); row++) {
+            for (int column = 0; column <= right.length(); column++) {
+                int distance = Math.max(row, column);
+                if (row > 0 && column > 0) {
+                    int substitutionCost = left.charAt(row - 1) == right.charAt(column - 1) ? 0 : 1;
+                    distance = Math.min(
+                            distances[row - 1][column - 1] + substitutionCost,
+                            1 + Math.min(distances[row - 1][column], distances[row][column - 1]));
+                }
+                if (row > 1
+                        && column > 1
+                        && left.charAt(row - 1) == right.charAt(column - 2)
+                        && left.charAt(row - 2) == right.charAt(column - 1)) {
+                    distance = Math.min(distance, distances[row - 2][column - 2] + 1);
+                }
+                distances[row][column] = distance;
+            }
+        }
+        return distances[left.length()][right.length()] <= 1;
+    }
+
+    /** The result has only the offsets that a comparison reads. */
+    private static Text replaceToken(Text name, int start, int end, String token) {
+        int shift = token.length() - (end - start);
+        var boundaries = new BitSet();
+        var hardGaps = new BitSet();
+        name.boundaries().stream().forEach(offset -> boundaries.set(offset < end ? offset : offset + shift));
+        name.hardGaps().stream().forEach(offset -> hardGaps.set(offset < end ? offset : offset + shift));
+        String characters = name.characters().substring(0, start) + token + name.characters().substring(end);
+        return new Text(characters, boundaries, hardGaps, new BitSet(), new BitSet(), new BitSet());
+    }
+
+    private static void addInvertedForms(List<Text> given, List<Text> family, List<PartyPattern> patterns) {
+        addForms(Stream.concat(given.stream(), family.stream()).toList(), patterns);
+        for (int givenCount : List.of(1, given.size())) {
+            for (int familyCount : List.of(Math.max(1, family.size() - 1), family.size())) {
+                if (!isParticle(given.get(givenCount - 1)) && !isParticle(family.get(familyCount - 1))) {
+                    patterns.add(join(Scope.TOKENS, given.subList(0, givenCount), family.subList(0, familyCount)));
+                    patterns.add(join(Scope.TOKENS, family.subList(0, familyCount), given.subList(0, givenCount)));
+                }
+            }
+        }
+    }
+
+    private static void addForms(List<Text> words, List<PartyPattern> patterns) {
+        int last = words.size() - 1;
+        if (last == 1 && words.stream().allMatch(word -> word.countTokens() == 1)) {
+            patterns.add(join(Scope.SPLIT, words, List.of()));
+        }
+        for (int omitted = 1; omitted < last; omitted++) {
+            if (!isParticle(words.get(omitted - 1))) {
+                patterns.add(join(Scope.TOKENS, words.subList(0, omitted), words.subList(omitted + 1, last + 1)));
+                patterns.add(join(Scope.TOKENS, words.subList(0, omitted), List.of(words.get(last))));
+            }
+        }
+        if (last >= 2 && !isParticle(words.get(last - 1))) {
+            patterns.add(join(Scope.WHOLE_NAME, words.subList(0, last), List.of()));
+            if (!isParticle(words.getFirst())) {
+                patterns.add(join(Scope.WHOLE_NAME, List.of(words.getFirst()), List.of(words.get(last - 1))));
+            }
+        }
+    }
+
+    private static PartyPattern join(Scope scope, List<Text> first, List<Text> second) {
+        return new PartyPattern(
+                Stream.concat(first.stream(), second.stream()).reduce(Text::joinWithComma).orElseThrow(), scope);
+    }
+
+    private static boolean isParticle(Text word) {
+        return isListed(word, WordLists.PARTICLES);
+    }
+
+    private static boolean isListed(Text word, List<String> list) {
+        return word.countTokens() == 1 && list.contains(word.characters());
+    }
+}
