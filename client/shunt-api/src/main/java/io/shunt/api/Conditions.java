@@ -1,6 +1,7 @@
 package io.shunt.api;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,23 @@ public record Conditions(
             List<String> missing,
             List<String> exceptParty,
             List<String> parcel) {
-        this(party, keyword, hsPrefix, origin, destination, unNumber, minWeightG, maxWeightG, minValueCents,
-                maxValueCents, scorer, minScore, missing, exceptParty, parcel, NameMatch.TOKENS);
+        this(
+                party,
+                keyword,
+                hsPrefix,
+                origin,
+                destination,
+                unNumber,
+                minWeightG,
+                maxWeightG,
+                minValueCents,
+                maxValueCents,
+                scorer,
+                minScore,
+                missing,
+                exceptParty,
+                parcel,
+                NameMatch.TOKENS);
     }
 
     public static Builder builder() {

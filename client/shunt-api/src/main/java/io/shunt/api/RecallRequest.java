@@ -31,21 +31,34 @@ public record RecallRequest(
         OnScoreError onScoreError,
         @Nullable RuleChange proposal,
         boolean allowsOlderVersion,
-        boolean ignoresScorerChange, boolean matchDetails) {
+        boolean ignoresScorerChange,
+        boolean matchDetails) {
     /** Creates a request without match details. */
     public RecallRequest(
-        long sinceVersion,
-        @Nullable Instant from,
-        @Nullable Instant to,
-        @Nullable List<String> stations,
-        Duration deadline,
-        boolean explain,
-        boolean includeScans,
-        OnScoreError onScoreError,
-        @Nullable RuleChange proposal,
-        boolean allowsOlderVersion,
-        boolean ignoresScorerChange) {
-        this(sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, allowsOlderVersion, ignoresScorerChange, false);
+            long sinceVersion,
+            @Nullable Instant from,
+            @Nullable Instant to,
+            @Nullable List<String> stations,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans,
+            OnScoreError onScoreError,
+            @Nullable RuleChange proposal,
+            boolean allowsOlderVersion,
+            boolean ignoresScorerChange) {
+        this(
+                sinceVersion,
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                proposal,
+                allowsOlderVersion,
+                ignoresScorerChange,
+                false);
     }
 
     /** Creates a recall that fails if it spans a change of scorers. */
@@ -106,7 +119,8 @@ public record RecallRequest(
                 onScoreError,
                 proposal,
                 true,
-                ignoresScorerChange, matchDetails);
+                ignoresScorerChange,
+                matchDetails);
     }
 
     /** Returns this request with {@code ignoresScorerChange}. */
@@ -122,11 +136,24 @@ public record RecallRequest(
                 onScoreError,
                 proposal,
                 allowsOlderVersion,
-                true, matchDetails);
+                true,
+                matchDetails);
     }
 
     /** Returns this request with {@code matchDetails}. */
     public RecallRequest withMatchDetails() {
-        return new RecallRequest(sinceVersion, from, to, stations, deadline, explain, includeScans, onScoreError, proposal, allowsOlderVersion, ignoresScorerChange, true);
+        return new RecallRequest(
+                sinceVersion,
+                from,
+                to,
+                stations,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                proposal,
+                allowsOlderVersion,
+                ignoresScorerChange,
+                true);
     }
 }

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param matchDetails whether each flagged row has its {@link ResultRow#matches}
  */
-public record ScreenRequest(List<Scan> scans, Duration deadline, boolean explain, OnScoreError onScoreError, boolean matchDetails) {
+public record ScreenRequest(
+        List<Scan> scans, Duration deadline, boolean explain, OnScoreError onScoreError, boolean matchDetails) {
     public ScreenRequest(List<Scan> scans, Duration deadline, boolean explain, OnScoreError onScoreError) {
         this(scans, deadline, explain, onScoreError, false);
     }

@@ -23,18 +23,19 @@ public record SweepRequest(
         Duration deadline,
         boolean explain,
         boolean includeScans,
-        OnScoreError onScoreError, boolean matchDetails) {
+        OnScoreError onScoreError,
+        boolean matchDetails) {
     /** Creates a request without match details. */
     public SweepRequest(
-        Instant from,
-        Instant to,
-        @Nullable List<String> stations,
-        @Nullable Conditions where,
-        boolean includeAll,
-        Duration deadline,
-        boolean explain,
-        boolean includeScans,
-        OnScoreError onScoreError) {
+            Instant from,
+            Instant to,
+            @Nullable List<String> stations,
+            @Nullable Conditions where,
+            boolean includeAll,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans,
+            OnScoreError onScoreError) {
         this(from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, false);
     }
 
@@ -63,6 +64,7 @@ public record SweepRequest(
 
     /** Returns this request with {@code matchDetails}. */
     public SweepRequest withMatchDetails() {
-        return new SweepRequest(from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, true);
+        return new SweepRequest(
+                from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, true);
     }
 }

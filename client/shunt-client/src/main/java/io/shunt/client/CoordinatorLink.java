@@ -23,6 +23,8 @@ final class CoordinatorLink {
     private static final int MAX_LOST_RACE_COUNT = 4;
 
     enum Connection {
+        /** No call has needed it yet. */
+        UNOPENED,
         /** It has not answered yet. */
         CONNECTING,
         CONNECTED,
@@ -32,7 +34,7 @@ final class CoordinatorLink {
     private final Peer peer;
     private final Set<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Member member;
-    private Connection connection = Connection.CONNECTING;
+    private Connection connection = Connection.UNOPENED;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private @Nullable Failure refusal;
     private boolean silent;
@@ -42,6 +44,7 @@ final class CoordinatorLink {
     private long statusNanos;
     private long heardAtNanos;
     private long pingedAtNanos;
+    private long openedAtNanos;
 
     CoordinatorLink(Peer peer) {
         this.peer = peer;
@@ -76,6 +79,24 @@ final class CoordinatorLink {
 
     Connection getConnection() {
         return connection;
+    }
+
+    /** Connects, unless it has done so before. */
+    void open(long nowNanos) {
+        if (connection == Connection.UNOPENED) {
+            connection = Connection.CONNECTING;
+            openedAtNanos = nowNanos;
+            sendPing(nowNanos);
+        }
+    }
+
+    /** Returns whether the coordinator cannot be expected to take calls soon. */
+    boolean hasFailed(long nowNanos) {
+        return switch (connection) {
+            case UNOPENED -> false;
+            case CONNECTING -> nowNanos - openedAtNanos > Timing.MIN_BACKOFF_NANOS;
+            case CONNECTED, DISCONNECTED -> Penalty.STALLING.isMilderThan(getPenalty());
+        };
     }
 
     /** Returns why the last handshake failed, or null. */
@@ -131,15 +152,19 @@ final class CoordinatorLink {
         silent |= heardAtNanos < sinceNanos;
     }
 
-    /** Returns the load on the scale of {@link CoordinatorRouting}, which is infinite without a connection. */
-    double getLoad() {
+    Penalty getPenalty() {
         if (connection != Connection.CONNECTED) {
-            return Double.POSITIVE_INFINITY;
+            return Penalty.EXCLUDED;
         }
-        boolean isDraining = status.getDraining() || (member != null && member.getDraining());
-        return (peer.isWritable() ? status.getLoad() : CoordinatorRouting.STALLING_LOAD)
-                + (isDraining ? Penalty.DRAINING.getLoad() : 0)
-                + (silent ? Penalty.SILENT.getLoad() : 0);
+        if (silent) {
+            return Penalty.SILENT;
+        }
+        if (status.getDraining() || (member != null && member.getDraining())) {
+            return Penalty.DRAINING;
+        }
+        return !peer.isWritable() || status.getLoad() > CoordinatorRouting.STALLING_LOAD
+                ? Penalty.STALLING
+                : Penalty.NONE;
     }
 
     boolean isWritable() {
@@ -157,7 +182,7 @@ final class CoordinatorLink {
 
     /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
     void onSkipped(long nowNanos) {
-        if (getLoad() > CoordinatorRouting.BUSY_LOAD) {
+        if (connection != Connection.UNOPENED && getPenalty() != Penalty.NONE) {
             refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);
         }
     }

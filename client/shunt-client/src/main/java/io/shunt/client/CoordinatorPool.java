@@ -5,7 +5,6 @@ import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Failures;
@@ -19,6 +18,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinators of a cluster: it discovers them, keeps a connection to each, and routes to them. */
+/** The coordinators of a cluster: it discovers them and their assignment, keeps connections to them, and routes to them. */
 final class CoordinatorPool implements Coordinators {
     private final CallContext context;
     private final EventLoop loop;
@@ -38,6 +38,8 @@ final class CoordinatorPool implements Coordinators {
     private long topologyEpoch = -1;
     private boolean discovering;
     private int refreshCount;
+    private long movesConfirmedAtNanos;
+    private long nextMovesRequestNanos;
 
     /** Without {@code seedAddresses}, the pool discovers nothing, and relies on {@link #onTopology}. */
     CoordinatorPool(CallContext context, Network network, List<String> seedAddresses) {
@@ -78,6 +80,7 @@ final class CoordinatorPool implements Coordinators {
         }
         if (message.hasStatus()) {
             link.recordStatus(message.getStatus(), delayNanos, loop.nanoTime());
+            updateMoves(link, message);
             context.resumeWaitingCalls();
             if (message.getStatus().getTopologyEpoch() > topologyEpoch && !discovering && !seedAddresses.isEmpty()) {
                 discover();
@@ -87,11 +90,29 @@ final class CoordinatorPool implements Coordinators {
         }
     }
 
+    /** An older version replaces the client's only if no coordinator has confirmed that lately, as after a restart of them all. */
+    private void updateMoves(CoordinatorLink link, ClientMessage message) {
+        long nowNanos = loop.nanoTime();
+        long version = message.getStatus().getMovesVersion();
+        if (version == router.getMovesVersion()) {
+            movesConfirmedAtNanos = nowNanos;
+        } else if (version > router.getMovesVersion() || nowNanos - movesConfirmedAtNanos > MAX_BACKOFF_NANOS) {
+            if (message.hasMoves()) {
+                movesConfirmedAtNanos = nowNanos;
+                router.setMoves(message.getMoves());
+            } else if (nowNanos >= nextMovesRequestNanos) {
+                nextMovesRequestNanos = nowNanos + 2 * Timing.MIN_SILENCE_NANOS;
+                link.sendPing(nowNanos);
+            }
+        }
+    }
+
     @Override
     public void onDisconnect(Peer peer) {
         CoordinatorLink link = findLink(peer);
         if (link != null) {
             link.recordDisconnect();
+            router.openLeadingLinks();
             loop.schedule(MIN_BACKOFF_NANOS, () -> {
                 if (linkByPeerId.containsValue(link)) {
                     link.refreshStatus(MIN_BACKOFF_NANOS, loop.nanoTime());
@@ -161,9 +182,13 @@ final class CoordinatorPool implements Coordinators {
     /** Reconnects, and pings the coordinators in turn, so that an idle client learns of a new topology. */
     private void refresh() {
         refreshTimer = loop.schedule(MAX_SILENCE_NANOS, this::refresh);
+        router.openLeadingLinks();
+        List<CoordinatorLink> openedLinks = linkByPeerId.values().stream()
+                .filter(link -> link.getConnection() != CoordinatorLink.Connection.UNOPENED)
+                .toList();
         int index = ++refreshCount;
-        for (CoordinatorLink link : linkByPeerId.values()) {
-            if (index++ % linkByPeerId.size() == 0 || link.getConnection() != CoordinatorLink.Connection.CONNECTED) {
+        for (CoordinatorLink link : openedLinks) {
+            if (index++ % openedLinks.size() == 0 || link.getConnection() != CoordinatorLink.Connection.CONNECTED) {
                 link.sendPing(loop.nanoTime());
             }
         }
@@ -197,35 +222,35 @@ final class CoordinatorPool implements Coordinators {
         Map<String, CoordinatorLink> removedLinks = new LinkedHashMap<>(linkByPeerId);
         for (String address : seedAddresses) {
             removedLinks.remove(address);
-            openLink(address, address).setMember(null);
+            CoordinatorLink link = getLink(address, address);
+            link.setMember(null);
+            link.open(loop.nanoTime());
         }
-        List<CoordinatorLink> memberLinks = new ArrayList<>();
-        for (Member member : CoordinatorRouting.listCoordinators(state)) {
+        Map<String, CoordinatorLink> linkByLoopId = new LinkedHashMap<>();
+        for (Member member : LoopIds.listLoops(state.getMembersList())) {
+            if (member.getRole() != NodeRole.COORDINATOR) {
+                continue;
+            }
             String address = member.getClientAddress();
             boolean isSeed = seedAddresses.contains(address) && LoopIds.getLoopIndex(member.getId()) == 0;
             String peerId = isSeed ? address : member.getId();
             removedLinks.remove(peerId);
-            memberLinks.add(openLink(peerId, address));
-            memberLinks.getLast().setMember(member);
+            CoordinatorLink link = getLink(peerId, address);
+            link.setMember(member);
+            linkByLoopId.put(member.getId(), link);
         }
         removedLinks.keySet().forEach(linkByPeerId::remove);
         router.update(
-                memberLinks,
+                state,
+                linkByLoopId,
                 linkByPeerId.values().stream()
                         .filter(link -> link.getMember() == null)
-                        .toList(),
-                state.getGroupsList());
+                        .toList());
         removedLinks.values().forEach(CoordinatorLink::recordDisconnect);
     }
 
-    private CoordinatorLink openLink(String peerId, String address) {
+    private CoordinatorLink getLink(String peerId, String address) {
         network.setAddress(peerId, address);
-        CoordinatorLink link = linkByPeerId.get(peerId);
-        if (link == null) {
-            link = new CoordinatorLink(network.getPeer(peerId));
-            linkByPeerId.put(peerId, link);
-            link.sendPing(loop.nanoTime());
-        }
-        return link;
+        return linkByPeerId.computeIfAbsent(peerId, _ -> new CoordinatorLink(network.getPeer(peerId)));
     }
 }

@@ -37,7 +37,8 @@ final class Requests {
                         .setQueryId(queryId)
                         .addAllScans(encodeScans(request.scans()))
                         .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
-                        .setMatchDetails(request.matchDetails()).setExplain(request.explain())));
+                        .setMatchDetails(request.matchDetails())
+                        .setExplain(request.explain())));
     }
 
     static Request encodeSweep(SweepRequest request, long queryId) {
@@ -54,7 +55,8 @@ final class Requests {
                 .setIncludeAll(request.includeAll())
                 .setIncludeScans(request.includeScans())
                 .setListFailedRows(request.onScoreError() == OnScoreError.LIST)
-                .setMatchDetails(request.matchDetails()).setExplain(request.explain());
+                .setMatchDetails(request.matchDetails())
+                .setExplain(request.explain());
         if (request.stations() != null) {
             // Like a large where, this list would make the coordinator close the connection that other calls share.
             requireAtMost("station_count", request.stations().size(), Limits.MAX_SCANS_PER_REQUEST);
@@ -77,7 +79,8 @@ final class Requests {
                 request.deadline(),
                 request.explain(),
                 request.includeScans(),
-                request.onScoreError(), request.matchDetails());
+                request.onScoreError(),
+                request.matchDetails());
         RecallQuery.Builder recall = RecallQuery.newBuilder()
                 .setSinceVersion(request.sinceVersion())
                 .setIgnoresScorerChange(request.ignoresScorerChange())

@@ -1,7 +1,7 @@
 package io.shunt.client;
 
-import io.shunt.api.MatchDetail;
 import com.google.protobuf.ByteString;
+import io.shunt.api.MatchDetail;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;

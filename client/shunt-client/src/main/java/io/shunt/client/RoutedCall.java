@@ -3,6 +3,7 @@ package io.shunt.client;
 import static io.shunt.client.Timing.MAX_JITTER_NANOS;
 import static io.shunt.client.Timing.MAX_SILENCE_NANOS;
 import static io.shunt.client.Timing.MIN_BACKOFF_NANOS;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -359,6 +360,7 @@ abstract class RoutedCall<T> extends Call<T> {
         link.send(ClientMessage.newBuilder()
                 .setRequest(getRequest().toBuilder()
                         .setId(attempt.getId())
+                        .setRoutingStation(requireNonNullElse(station, ""))
                         .setTimeoutMicros(NANOSECONDS.toMicros(timeoutNanos))
                         .setProgressIntervalMicros(NANOSECONDS.toMicros(getProgressIntervalNanos()))));
     }

@@ -1,94 +1,151 @@
 package io.shunt.client;
 
+import static java.util.Objects.requireNonNull;
+
+import io.shunt.protocol.Assignment;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupMoves;
 import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the link for an attempt, from the {@link GroupRoute} of the call's station. */
+/**
+ * Chooses the link for an attempt, by the {@link Assignment} of the call's station. In a large fleet, it opens only the
+ * leading links of the groups that the client uses.
+ */
 final class Router {
-    /**
-     * A coordinator counts as this much busier for another one's group. Even a few such screens cost it, and the group's
-     * replicas, all the group's write packets, so busy coordinators that diverted to each other would all become overloaded.
-     */
-    private static final double FOREIGN_LOAD_FACTOR = 1.5;
+    /** Up to this many loops, all links are opened at once. */
+    private static final int MAX_EAGER_LINK_COUNT = 16;
+
+    /** A route keeps this many links open besides the failed ones, so that no failover waits for a handshake. */
+    private static final int OPEN_LINK_COUNT = 4;
 
     private final EventLoop loop;
     private final Map<String, Integer> groupIdByStation = new HashMap<>();
-    private final Map<Integer, GroupRoute> routeByGroupId = new HashMap<>();
-    private List<CoordinatorLink> memberLinks = List.of();
+    private final Map<Integer, Route> routeByGroupId = new LinkedHashMap<>();
+    private Assignment assignment = new Assignment(ClusterState.getDefaultInstance());
+    private Map<String, CoordinatorLink> linkByLoopId = Map.of();
     private List<CoordinatorLink> seedLinks = List.of();
-    private int groupCount = 1;
     private int lastGroupId;
+
+    /** {@code links} start with the group's homes, and end with the seeds. */
+    private record Route(List<CoordinatorLink> links, int homeCount) {}
 
     Router(EventLoop loop) {
         this.loop = loop;
     }
 
     /** {@code newSeedLinks} belong to no member, and are a last resort. */
-    void update(List<CoordinatorLink> newMemberLinks, List<CoordinatorLink> newSeedLinks, List<ReplicaGroup> groups) {
-        memberLinks = newMemberLinks;
+    void update(ClusterState state, Map<String, CoordinatorLink> newLinkByLoopId, List<CoordinatorLink> newSeedLinks) {
+        linkByLoopId = newLinkByLoopId;
         seedLinks = newSeedLinks;
-        groupCount = Math.max(1, groups.size());
-        lastGroupId = loop.random().nextInt(groupCount);
-        routeByGroupId.clear();
+        List<ReplicaGroup> groups = state.getGroupsList();
         groups.forEach(
                 group -> group.getStationsList().forEach(station -> groupIdByStation.put(station, group.getId())));
+        if (!groups.isEmpty() && !assignment.hasGroup(lastGroupId)) {
+            lastGroupId = groups.get(loop.random().nextInt(groups.size())).getId();
+        }
+        if (linkByLoopId.size() <= MAX_EAGER_LINK_COUNT) {
+            linkByLoopId.values().forEach(link -> link.open(loop.nanoTime()));
+        }
+        setAssignment(new Assignment(state).withMoves(assignment.getMoves()));
+    }
+
+    long getMovesVersion() {
+        return assignment.getMoves().getVersion();
+    }
+
+    void setMoves(GroupMoves moves) {
+        setAssignment(assignment.withMoves(moves));
+    }
+
+    private void setAssignment(Assignment newAssignment) {
+        routeByGroupId.keySet().removeIf(groupId -> !assignment.hasGroup(groupId) || !newAssignment.hasGroup(groupId));
+        assignment = newAssignment;
+        routeByGroupId.replaceAll((groupId, _) -> createRoute(groupId));
+        routeByGroupId.computeIfAbsent(lastGroupId, this::createRoute);
+        openLeadingLinks();
+    }
+
+    /** Replaces the failed links among the open ones. */
+    void openLeadingLinks() {
+        routeByGroupId.values().forEach(this::openLeadingLinks);
+    }
+
+    private void openLeadingLinks(Route route) {
+        int remainingCount = route.homeCount() - 1 + OPEN_LINK_COUNT;
+        for (int index = 0; index < route.links().size() && remainingCount > 0; index++) {
+            CoordinatorLink link = route.links().get(index);
+            link.open(loop.nanoTime());
+            remainingCount -= link.hasFailed(loop.nanoTime()) ? 0 : 1;
+        }
     }
 
     /** Returns the best connected link on which {@code call} has no running attempt, or null. */
     @Nullable
     CoordinatorLink select(RoutedCall<?> call) {
-        GroupRoute route = getRoute(call.getStation());
-        boolean isFirstAttempt = call.getAttempts().isEmpty();
-        List<CoordinatorLink> order = isFirstAttempt ? route.forFirstAttempts() : route.forRetries();
-        if (order.isEmpty()) {
+        Route route = getRoute(call.getStation());
+        List<CoordinatorLink> links = route.links();
+        if (route.homeCount() > 1) {
+            links = new ArrayList<>(links);
+            Collections.shuffle(links.subList(0, route.homeCount()), loop.random());
+        }
+        long nowNanos = loop.nanoTime();
+        int index = CoordinatorRouting.selectIndex(
+                links, link -> computePenalty(call, link), link -> link.hasSpareCapacity(nowNanos));
+        if (index != 0) {
+            openLeadingLinks(route);
+        }
+        if (index < 0) {
             return null;
         }
-        ToDoubleFunction<CoordinatorLink> estimateLoad =
-                isFirstAttempt ? link -> estimateFirstLoad(route, link) : link -> estimateRetryLoad(call, link);
-        int index = CoordinatorRouting.selectIndex(
-                order, estimateLoad, loop.random().nextDouble());
-        order.subList(0, index).forEach(link -> link.onSkipped(loop.nanoTime()));
-        return Double.isInfinite(estimateLoad.applyAsDouble(order.get(index))) ? null : order.get(index);
+        links.subList(0, index).forEach(link -> link.onSkipped(nowNanos));
+        return links.get(index);
     }
 
     /** A call without a known station takes the route of the last one, whose coordinators the client has heard from lately. */
-    private GroupRoute getRoute(@Nullable String station) {
+    private Route getRoute(@Nullable String station) {
         lastGroupId = groupIdByStation.getOrDefault(station, lastGroupId);
-        return routeByGroupId.computeIfAbsent(
-                lastGroupId, groupId -> GroupRoute.compute(groupId, groupCount, memberLinks, seedLinks));
+        Route route = routeByGroupId.get(lastGroupId);
+        if (route == null) {
+            route = createRoute(lastGroupId);
+            routeByGroupId.put(lastGroupId, route);
+            openLeadingLinks(route);
+        }
+        return route;
     }
 
-    /** An idle coordinator cannot tell that it is slow, so the state of its rack overrides a low report. */
-    private static double estimateFirstLoad(GroupRoute route, CoordinatorLink link) {
-        CoordinatorLink preferred = route.forFirstAttempts().getFirst();
-        boolean isInFailedRack =
-                link.sharesRackWith(preferred) && preferred.getLoad() > CoordinatorRouting.STALLING_LOAD;
-        return Math.max(
-                link.getLoad() * (route.ownLinks().contains(link) ? 1 : FOREIGN_LOAD_FACTOR),
-                isInFailedRack ? Penalty.FAILED_RACK.getLoad() : 0);
+    private Route createRoute(int groupId) {
+        boolean isAssigned = assignment.hasGroup(groupId);
+        Stream<CoordinatorLink> memberLinks = (isAssigned ? assignment.listLoops(groupId) : assignment.getLoops())
+                .stream().map(member -> requireNonNull(linkByLoopId.get(member.getId())));
+        return new Route(
+                Stream.concat(memberLinks, seedLinks.stream()).toList(),
+                isAssigned ? assignment.listHomes(groupId).size() : 1);
     }
 
-    private static double estimateRetryLoad(RoutedCall<?> call, CoordinatorLink link) {
-        double addedLoad = call.canUseLink(link) ? 0 : Double.POSITIVE_INFINITY;
+    private static Penalty computePenalty(RoutedCall<?> call, CoordinatorLink link) {
+        Penalty penalty = call.canUseLink(link) ? link.getPenalty() : Penalty.EXCLUDED;
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.getLink().equals(link)) {
-                addedLoad =
-                        Math.max(addedLoad, attempt.isRunning() ? Double.POSITIVE_INFINITY : Penalty.FAILED.getLoad());
+                penalty = penalty.combine(attempt.isRunning() ? Penalty.EXCLUDED : Penalty.FAILED);
             } else if (attempt.getLink().isSilent()
                     && attempt.getLink().getNodeId().equals(link.getNodeId())) {
                 // The event loops of a coordinator pause together.
-                addedLoad = Math.max(addedLoad, Penalty.SILENT.getLoad());
+                penalty = penalty.combine(Penalty.SILENT);
             } else if (attempt.getLink().sharesRackWith(link)) {
-                addedLoad = Math.max(addedLoad, Penalty.FAILED_RACK.getLoad());
+                penalty = penalty.combine(Penalty.FAILED_RACK);
             }
         }
-        return link.getLoad() + addedLoad;
+        return penalty;
     }
 }

@@ -2,8 +2,10 @@ package io.shunt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.testkit.KnownIssue;
+import io.shunt.protocol.wire.GroupMove;
+import io.shunt.protocol.wire.GroupMoves;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +14,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
@@ -44,48 +45,64 @@ class RoutingTest {
                 .hasSize(groupCount);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 4})
-    void spreadsFewGroupsOverAllCoordinatorsWhenTheyAreBusy(int groupCount) {
-        setGroupCount(groupCount);
-        // An even share of the requests is a load of 0.8, and none may be full.
-        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.8f * 6 / 100);
-        cluster.runScreens(12_000, index -> index % groupCount);
+    @Test
+    void followsAMoveASplitAndTheirEnd() {
+        moveFirstStation(1, "coordinator-3");
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(3));
 
-        assertThat(cluster.coordinators)
-                .extracting(coordinator -> coordinator.exchanges.size())
-                .allMatch(count -> count < 2_000 / 0.8);
-    }
+        moveFirstStation(2, "coordinator-3", "coordinator-4");
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(3), cluster.get(4));
 
-    /** Known issue. See journal/bugs/restored-checks.md. */
-    @ParameterizedTest
-    @CsvSource({"1, 4100", "2, 3300", "4, 2500"})
-    void spreadsFewActiveGroupsOfManyOverAllCoordinatorsWhenTheyAreBusy(int activeGroupCount, int knownMaxCount) {
-        // An even share of the requests is a load of 0.8.
-        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.8f * 6 / 100);
-        cluster.runScreens(12_000, index -> index % activeGroupCount);
-
-        assertThat(cluster.coordinators)
-                .extracting(coordinator -> coordinator.exchanges.size())
-                .allMatch(count -> count <= knownMaxCount);
-        KnownIssue.expectFailure(
-                "request count of the preferred coordinator",
-                () -> assertThat(cluster.coordinators)
-                        .as("request count of the preferred coordinator")
-                        .extracting(coordinator -> coordinator.exchanges.size())
-                        .allMatch(count -> count < 2_000 * 1.2));
+        moveFirstStation(3);
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(0));
     }
 
     @Test
-    void spillsAHotGroupToCoordinatorsThatHaveGroupsOfTheirOwn() {
-        // Each other coordinator has a load of 0.3, and the hot group alone would be a load of 1.5.
-        cluster.coordinators.forEach(coordinator -> coordinator.loadPerRequest = 0.03f);
-        cluster.runScreens(2_000, index -> 1 + index % 10);
+    void adoptsOlderMovesOnlyOnceNoCoordinatorHasItsOwn() {
+        moveFirstStation(7, "coordinator-3");
+        moveFirstStation(1, "coordinator-4");
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(3));
+
+        cluster.runFor(5_000);
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(4));
+    }
+
+    @Test
+    void staysWithABusyHomeAndSendsItNoPings() {
+        cluster.get(0).loadPerRequest = 0.012f;
+        int pingCount = cluster.get(0).pingCount;
+
+        cluster.runScreens(2_000, _ -> 0);
+
+        assertThat(cluster.get(0).exchanges).hasSize(2_000);
+        assertThat(cluster.get(0).pingCount - pingCount).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void staysWithAStallingHomeWhileItsSubstitutesAreFull() {
+        cluster.coordinators.forEach(coordinator -> coordinator.baseLoad = 1.1f);
+        cluster.get(0).baseLoad = 2;
+        cluster.runScreens(600, index -> index % 6);
         cluster.get(0).exchanges.clear();
 
-        cluster.runScreens(12_000, index -> index % 2 == 0 ? 0 : 1 + index / 2 % 5);
+        cluster.runScreens(600, index -> index % 6);
 
-        assertThat(cluster.get(0).exchanges.size() * 0.03 / 120).isBetween(0.65, 1.0);
+        assertThat(cluster.get(0).exchanges).hasSize(100);
+    }
+
+    @Test
+    void connectsToFewCoordinatorsOfALargeFleetAndToMoreAsThoseFail() {
+        var large = new TestCluster(48);
+        large.runScreens(2_000, _ -> 0);
+        List<ScriptedCoordinator> connected = large.coordinators.stream()
+                .filter(coordinator -> coordinator.pingCount > 0)
+                .toList();
+        assertThat(connected).hasSizeBetween(4, 9);
+
+        connected.forEach(coordinator -> coordinator.node.crash());
+        large.runFor(1);
+
+        assertThat(large.runScreens(100, _ -> 0)).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test
@@ -103,7 +120,7 @@ class RoutingTest {
 
     @Test
     void skipsTheRackOfASilentCoordinatorForFirstAttemptsToo() {
-        setGroupCount(1);
+
         cluster.coordinators
                 .subList(0, 2)
                 .forEach(coordinator -> coordinator.node.getLoop().pause());
@@ -115,28 +132,11 @@ class RoutingTest {
     }
 
     @Test
-    void divertsEachGroupToASpareCoordinatorOfItsOwn() {
-        var large = new TestCluster(48);
-        large.runScreens(2_400, index -> index % 24);
-        large.exchanges.forEach(exchange -> exchange.getCoordinator().loadPerRequest = 0.3f);
+    void movesAWholeGroupFromAStallingHomeToOneSubstitute() {
+        cluster.get(0).baseLoad = 2;
+        cluster.runScreens(100, _ -> 0);
 
-        large.runScreens(12_000, index -> index % 24);
-
-        assertThat(large.coordinators)
-                .allSatisfy(coordinator -> assertThat(coordinator.exchanges.stream()
-                                .map(exchange -> ScanCodec.decode(
-                                                exchange.request.getScreen().getScans(0))
-                                        .station())
-                                .distinct())
-                        .hasSize(1));
-    }
-
-    @Test
-    void movesMostOfAGroupAwayFromASlowCoordinator() {
-        cluster.get(0).loadPerRequest = 0.25f;
-        cluster.runScreens(12_000, index -> index % 6);
-
-        assertThat(cluster.get(0).exchanges).hasSizeLessThan(2_000 / 3);
+        assertThat(Set.copyOf(listCoordinatorsOfScreens())).hasSize(1).doesNotContain(cluster.get(0));
     }
 
     @Test
@@ -219,12 +219,20 @@ class RoutingTest {
                 .containsExactly(100_000L, 1_100_000L, 2_100_000L);
     }
 
-    private void setGroupCount(int groupCount) {
-        cluster.topology = cluster.topology.toBuilder()
-                .setEpoch(cluster.topology.getEpoch() + 1)
-                .clearGroups()
-                .addAllGroups(cluster.topology.getGroupsList().subList(0, groupCount))
+    private void moveFirstStation(long version, String... homeIds) {
+        int groupId = new Topology(cluster.topology).requireGroup("s0").getId();
+        cluster.moves = GroupMoves.newBuilder()
+                .setVersion(version)
+                .addMoves(GroupMove.newBuilder().setGroupId(groupId).addAllHomeIds(List.of(homeIds)))
                 .build();
-        cluster.runFor(1_100);
+        cluster.runScreens(100, _ -> 0);
+    }
+
+    private List<ScriptedCoordinator> listCoordinatorsOfScreens() {
+        cluster.exchanges.clear();
+        cluster.runScreens(100, _ -> 0);
+        return cluster.exchanges.stream()
+                .map(ScriptedCoordinator.Exchange::getCoordinator)
+                .toList();
     }
 }

@@ -25,9 +25,9 @@ class ScreenForwarderTest {
     ScreenForwarderTest() {
         SimulatedNode node = cluster.network.addNode("coordinator-3");
         local = new ScriptedCoordinator(cluster, node);
-        var topology = new Topology(cluster.topology.toBuilder()
+        var topology = new Topology(TestCluster.nameStations(cluster.topology.toBuilder()
                 .addMembers(cluster.topology.getMembers(2).toBuilder().setId(node.getId()))
-                .build());
+                .build()));
         var forwarder = new ScreenForwarder(node.getContext(), local);
         ClientEngine localEngine =
                 ClientEngine.createForLocalCoordinator(node.getLoop(), new Metrics(), node.getPeer("coordinator-2"));

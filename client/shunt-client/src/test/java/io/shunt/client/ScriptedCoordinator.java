@@ -38,6 +38,7 @@ final class ScriptedCoordinator implements Component {
     /** The load that each request of the last 100 ms adds to the status. */
     float loadPerRequest;
 
+    float baseLoad;
     int pingCount;
 
     private final TestCluster cluster;
@@ -50,7 +51,7 @@ final class ScriptedCoordinator implements Component {
 
     private float computeLoad() {
         requestTimesNanos.removeIf(timeNanos -> node.getLoop().nanoTime() - timeNanos > 100_000_000);
-        return loadPerRequest * requestTimesNanos.size();
+        return baseLoad + loadPerRequest * requestTimesNanos.size();
     }
 
     @Override
@@ -63,7 +64,7 @@ final class ScriptedCoordinator implements Component {
         Exchange exchange = new Exchange(sender, message.getRequest());
         if (message.hasPing()) {
             pingCount++;
-            exchange.send(ClientMessage.newBuilder());
+            exchange.send(ClientMessage.newBuilder().setMoves(cluster.moves));
         } else if (message.hasCancelRequestId()) {
             cancelledIds.add(message.getCancelRequestId());
         } else if (message.getRequest().hasDiscovery()) {
@@ -174,6 +175,7 @@ final class ScriptedCoordinator implements Component {
             message.setStatus(CoordinatorStatus.newBuilder()
                     .setDraining(!acceptingQueries)
                     .setLoad(computeLoad())
+                    .setMovesVersion(cluster.moves.getVersion())
                     .setTopologyEpoch(cluster.topology.getEpoch()));
             client.send(Envelope.newBuilder().setClient(message).build());
         }

@@ -11,7 +11,9 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
+import io.shunt.protocol.Assignment;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupMoves;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -28,7 +30,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** A client and scripted coordinators, two in each rack, on a virtual clock. Station {@code sN} is in group N. */
+/** A client and scripted coordinators, two in each rack, on a virtual clock. Each station has a group, and the home of {@code sN} is coordinator N modulo their count. */
 final class TestCluster {
     static final int STATION_COUNT = 24;
 
@@ -40,6 +42,7 @@ final class TestCluster {
     final ClientEngine engine;
     final ShuntClient client;
     ClusterState topology = ClusterState.getDefaultInstance();
+    GroupMoves moves = GroupMoves.getDefaultInstance();
     long ruleVersion = 1;
     LongSupplier clockOffsetNanos = () -> 0;
 
@@ -50,10 +53,11 @@ final class TestCluster {
     TestCluster(int coordinatorCount, long clientHeapBytes) {
         for (int index = 0; index < STATION_COUNT; index++) {
             topology = topology.toBuilder()
-                    .addGroups(ReplicaGroup.newBuilder().setId(index).addStations("s" + index))
+                    .addGroups(ReplicaGroup.newBuilder().setId(index))
                     .build();
         }
         IntStream.range(0, coordinatorCount).forEach(_ -> addCoordinator());
+        topology = nameStations(topology);
         engine = ClientEngine.createForCluster(
                 new OffsetEventLoop(clientNode.getLoop(), () -> clockOffsetNanos.getAsLong()),
                 clientNode,
@@ -63,6 +67,23 @@ final class TestCluster {
         clientNode.start(engine);
         client = new ShuntClient(engine);
         runFor(10);
+    }
+
+    static ClusterState nameStations(ClusterState state) {
+        var assignment = new Assignment(state);
+        ClusterState.Builder builder = state.toBuilder();
+        List<ReplicaGroup.Builder> unnamedGroups = new ArrayList<>(builder.getGroupsBuilderList());
+        for (int index = 0; !unnamedGroups.isEmpty(); index++) {
+            Member home = state.getMembers(index % state.getMembersCount());
+            ReplicaGroup.Builder group = unnamedGroups.stream()
+                    .filter(candidate ->
+                            assignment.getDefaultHome(candidate.getId()).equals(home))
+                    .findFirst()
+                    .orElse(unnamedGroups.getLast());
+            unnamedGroups.removeIf(candidate -> candidate.getId() == group.getId());
+            group.clearStations().addStations("s" + index);
+        }
+        return builder.build();
     }
 
     static Scan createScan(int stationIndex) {

@@ -1,6 +1,5 @@
 package io.shunt.catalog;
 
-import io.shunt.api.RuleMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
+import io.shunt.api.RuleMode;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
@@ -46,13 +46,14 @@ class VersionDeltaTest {
         Set<String> ruleIds = new HashSet<>();
         for (int version = 1; version <= 40; version++) {
             var rule = new Rule(
-                    "r" + random.nextInt(6),
-                    random.nextBoolean() ? Action.BLOCK : Action.INSPECT,
-                    "",
-                    Conditions.builder()
-                            .keyword("w" + random.nextInt(4))
-                            .minScore(random.nextInt(700))
-                            .build()).withMode(random.nextInt(4) == 0 ? RuleMode.SHADOW : RuleMode.ENFORCE);
+                            "r" + random.nextInt(6),
+                            random.nextBoolean() ? Action.BLOCK : Action.INSPECT,
+                            "",
+                            Conditions.builder()
+                                    .keyword("w" + random.nextInt(4))
+                                    .minScore(random.nextInt(700))
+                                    .build())
+                    .withMode(random.nextInt(4) == 0 ? RuleMode.SHADOW : RuleMode.ENFORCE);
             List<String> deletedIds = Stream.of("r" + random.nextInt(12))
                     .filter(id -> !id.equals(rule.id()) && ruleIds.remove(id))
                     .toList();

@@ -142,7 +142,9 @@ public final class Coordinator implements Component {
             receiveRequest(engine.createRequest(sender, message.getRequest(), delayNanos), tokenHash);
         } else if (message.hasPing()) {
             sender.send(Envelope.newBuilder()
-                    .setClient(ClientMessage.newBuilder().setStatus(engine.getStatus()))
+                    .setClient(ClientMessage.newBuilder()
+                            .setStatus(engine.getStatus())
+                            .setMoves(engine.getGroupMoves()))
                     .build());
         } else if (tokenHash != null || !forwardedRequests.tryHandle(sender, message, delayNanos)) {
             engine.onMessage(sender, envelope, delayNanos);

@@ -95,7 +95,6 @@ class SweepRootTest {
                     .clearStations()
                     .addStations("station-" + groupId));
         }
-        // With nine coordinators, the root is no shard's first or second choice.
         addCoordinators(state, 9);
         requestId = cluster.submit(
                 Request.newBuilder().setSweep(TestCluster.createSweep().setCallId(CALL_ID)), 2_000);
@@ -109,13 +108,16 @@ class SweepRootTest {
                     .setRack(index));
             startCoordinator(cluster.network.addNode("coordinator-" + index));
         }
+        // As the last spare, the root is no group's home or substitute.
+        int rootIndex = state.getMembersList().indexOf(cluster.topology.findMember("coordinator-0"));
+        state.addMembers(state.getMembers(rootIndex).toBuilder().setRack(1)).removeMembers(rootIndex);
         cluster.topology = new Topology(state.build());
         cluster.await(cluster.screen(createScans(1), 300));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
     }
 
     private static TestCluster createCluster(String policy) {
-        return new TestCluster(1, policy, Map.of("groups_per_shard", "1"));
+        return new TestCluster(1, policy, Map.of());
     }
 
     private void startCoordinator(SimulatedNode node) {
@@ -126,7 +128,7 @@ class SweepRootTest {
                     parts.add(new Part(node, sender, envelope.getClient().getRequest()));
                 } else if (envelope.getClient().hasCancelRequestId()) {
                     cancelledIds.add(envelope.getClient().getCancelRequestId());
-                } else {
+                } else if (envelope.getExecution().hasProbe()) {
                     ProbeReply.Builder reply = ProbeReply.newBuilder()
                             .setProbe(envelope.getExecution().getProbe())
                             .setLoad(WorkerLoad.newBuilder().setDraining(reportsDraining));

@@ -1,8 +1,8 @@
 package io.shunt.json;
 
-import io.shunt.api.MatchDetail;
 import io.shunt.api.Explanation;
 import io.shunt.api.FailedRow;
+import io.shunt.api.MatchDetail;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Verdict;

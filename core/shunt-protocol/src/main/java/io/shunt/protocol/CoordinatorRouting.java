@@ -1,70 +1,73 @@
 package io.shunt.protocol;
 
-import io.shunt.protocol.runtime.LoopIds;
-import io.shunt.protocol.wire.ClusterState;
-import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.NodeRole;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
- * How clients and coordinators choose a coordinator. Work for the same replica groups prefers the same one, where it
- * shares packets and one queue. A coordinator reports its load on every reply: 0 when idle, 1 when its event loop is
- * full, and up to 2 when it stalls or cannot reach the catalog or its workers. A caller adds what it knows itself.
+ * How clients and coordinators choose a loop from a group's list in the {@link Assignment}. A loop reports its load on
+ * every reply: 0 when idle, 1 when it is full, and up to 2 when it stalls or cannot reach the catalog or its workers.
+ *
+ * <p>A caller never leaves a loop for being busy. Even a few diverted screens cost their new loop, and the group's replicas,
+ * all the group's write packets, so busy loops that diverted to each other would all become overloaded.
  */
 public final class CoordinatorRouting {
-    /** Above this load, a coordinator's running work is better off elsewhere too. */
+    /** Above this load, a loop's work is better off on one with spare capacity. */
     public static final double STALLING_LOAD = 1.5;
 
-    /** From this load up to a full one, a coordinator loses from none to all of its new work. */
-    public static final double BUSY_LOAD = 0.65;
+    /** A choice ends after this many loops that answer, so that an overload does not spread a group over the fleet. */
+    private static final int MAX_LIVE_CANDIDATE_COUNT = 4;
 
-    /** What a caller knows against a coordinator, mildest first. Each counts as one full load more than the previous one. */
+    /** What a caller knows against a loop, mildest first. */
     public enum Penalty {
-        /** Another coordinator of its rack has failed the same call, and racks fail together. */
+        NONE,
+        /** Another loop of its rack has failed the same call, and racks fail together. */
         FAILED_RACK,
+        STALLING,
         /** It has failed the same call. */
         FAILED,
         DRAINING,
-        SILENT;
+        SILENT,
+        /** It cannot take the call at all. */
+        EXCLUDED;
 
-        @SuppressWarnings("EnumOrdinal") // The order of the constants is their meaning.
-        public double getLoad() {
-            return ordinal() + 1;
+        public boolean isMilderThan(Penalty other) {
+            return compareTo(other) < 0;
+        }
+
+        /** Returns the worse of this penalty and {@code other}. */
+        public Penalty combine(Penalty other) {
+            return isMilderThan(other) ? other : this;
         }
     }
 
     private CoordinatorRouting() {}
 
-    /** Work is repeated only on a coordinator with spare capacity, or an overload would multiply itself. */
+    /** Work is repeated only on a loop with spare capacity, or an overload would multiply itself. */
     public static boolean hasSpareCapacity(double load) {
         return load < 1;
     }
 
-    /** Returns the {@linkplain LoopIds event loops} of all coordinators, in the order that every caller derives alike. */
-    public static List<Member> listCoordinators(ClusterState state) {
-        return LoopIds.listLoops(state.getMembersList()).stream()
-                .filter(member -> member.getRole() == NodeRole.COORDINATOR)
-                .toList();
-    }
-
     /**
-     * Returns the index of the first candidate that is not busy, or is hardly busier than the least loaded one.
-     * So nothing is diverted when all are overloaded alike.
-     *
-     * @param tolerance a random number from 0 to 1
+     * Returns the index of the first candidate with the mildest penalty, or -1 if all are excluded. Behind a stalling
+     * candidate, one without spare capacity counts as stalling too, so nothing is diverted when all are overloaded.
      */
-    public static <T> int selectIndex(List<T> candidates, ToDoubleFunction<T> getLoad, double tolerance) {
-
-        double minLoad = Double.POSITIVE_INFINITY;
-        for (int index = 0; index < candidates.size() && minLoad > BUSY_LOAD; index++) {
-            minLoad = Math.min(minLoad, getLoad.applyAsDouble(candidates.get(index)));
+    public static <T> int selectIndex(
+            List<T> candidates, Function<T, Penalty> getPenalty, Predicate<T> hasSpareCapacity) {
+        int bestIndex = -1;
+        Penalty bestPenalty = Penalty.EXCLUDED;
+        int liveCount = 0;
+        for (int index = 0;
+                index < candidates.size() && bestPenalty != Penalty.NONE && liveCount < MAX_LIVE_CANDIDATE_COUNT;
+                index++) {
+            Penalty penalty = getPenalty.apply(candidates.get(index));
+            liveCount += penalty.isMilderThan(Penalty.FAILED) ? 1 : 0;
+            if (penalty.isMilderThan(bestPenalty)
+                    && (bestPenalty != Penalty.STALLING || hasSpareCapacity.test(candidates.get(index)))) {
+                bestIndex = index;
+                bestPenalty = penalty;
+            }
         }
-        double maxLoad = Math.max(BUSY_LOAD, minLoad) + tolerance * (1 - BUSY_LOAD);
-        int index = 0;
-        while (getLoad.applyAsDouble(candidates.get(index)) > maxLoad) {
-            index++;
-        }
-        return index;
+        return bestIndex;
     }
 }

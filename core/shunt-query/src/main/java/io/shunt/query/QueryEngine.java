@@ -20,14 +20,18 @@ import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.GroupMoves;
+import io.shunt.protocol.wire.LoadReport;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Request;
+import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.admission.Batcher;
 import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.InputShedder;
 import io.shunt.query.admission.LoadMeter;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.assignment.AssignmentTracker;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
@@ -49,7 +53,7 @@ import io.shunt.query.execution.sweep.SweepExecution;
 import io.shunt.query.execution.task.HealthMonitor;
 import io.shunt.query.execution.task.SchedulerMetrics;
 import io.shunt.query.execution.task.TaskTracker;
-import io.shunt.query.plan.ShardLayout;
+import io.shunt.query.execution.task.WorkerBorrower;
 import io.shunt.query.replan.Reoptimizer;
 import io.shunt.query.reuse.ResultReuse;
 import io.shunt.query.scoring.ScoreRecovery;
@@ -71,11 +75,13 @@ public final class QueryEngine implements Component {
     private final SchedulerConfig config;
     private final CostModel model;
     private final HealthMonitor health;
+    private final WorkerBorrower borrower;
     private final TaskTracker tasks;
     private final QueryTracker queries;
     private final ScoreRecovery scoreRecovery;
     private final PipelineFactory screens;
     private final PipelineFactory sweeps;
+    private final AssignmentTracker assignments;
     private final PartRouter router;
     private final PartRegistry parts;
     private final PinRounds pins;
@@ -111,6 +117,8 @@ public final class QueryEngine implements Component {
         config = policy.config();
         model = new CostModel(config);
         health = new HealthMonitor(context, config, model, LocalPeer.createLoopback(context.nodeId(), loop, this));
+        borrower = new WorkerBorrower(config, model.getJoinPool(), health);
+        context.metrics().registerGauge("borrowed_workers", model.getJoinPool()::getBorrowedCount);
         var metrics = new SchedulerMetrics(context.metrics());
         tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
         pins = new PinRounds(pinner, loop, pin -> {
@@ -129,7 +137,8 @@ public final class QueryEngine implements Component {
                 new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
         sweeps = new PipelineFactory(
                 new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
-        router = new PartRouter(tasks);
+        assignments = new AssignmentTracker(context, this::measureLoad);
+        router = new PartRouter(tasks, assignments);
         parts = new PartRegistry(sweeps, router, loop);
         batcher = new Batcher(config, model, pins, writer);
         loadMeter = new LoadMeter(loop, config);
@@ -148,15 +157,17 @@ public final class QueryEngine implements Component {
         if (topology.getEpoch() > topologyEpoch) {
             topologyEpoch = topology.getEpoch();
             pins.onTopology(topology);
-            var layout = new ShardLayout(
-                    topology, config.groupsPerShard, config.joinWorkersPerShard, config.shardsPerWorker);
-            health.setLayout(layout);
-            router.setLayout(layout);
+            assignments.onTopology(topology);
+            health.setTopology(topology, assignments.getAssignment());
         }
     }
 
     public Topology getTopology() {
-        return router.getLayout().getTopology();
+        return assignments.getTopology();
+    }
+
+    public GroupMoves getGroupMoves() {
+        return assignments.getAssignment().getMoves();
     }
 
     /** Returns the request that {@code message} makes, after {@code delayNanos} in queues. */
@@ -169,6 +180,7 @@ public final class QueryEngine implements Component {
 
     /** Starts an authorized screen, sweep or store. Throws {@link ShuntException} if it is refused at once. */
     public void submit(ClientRequest request) {
+        assignments.recordRequest(request.message().getRoutingStation());
         checkWait(request);
         long delayNanos = batcher.computeDelayNanos(request.getTimeoutNanos(), queries.getRunningCount());
         // Input waits for the tick only while that is a small part of the wait for a batch.
@@ -228,7 +240,7 @@ public final class QueryEngine implements Component {
             startPart(createRequest(sender, message.getRequest(), delayNanos));
         } else if (envelope.getExecution().hasProbe()) {
             queries.answerProbe(sender, envelope.getExecution().getProbe(), getStatus());
-        } else {
+        } else if (!assignments.tryHandle(sender, envelope.getExecution())) {
             scoreRecovery.onMessage(sender, envelope, delayNanos);
             tasks.onMessage(sender, envelope, loop.nanoTime(), delayNanos);
             scheduleDispatch();
@@ -236,6 +248,7 @@ public final class QueryEngine implements Component {
     }
 
     private void startPart(ClientRequest request) {
+        request.message().getSweep().getStationsList().forEach(assignments::recordRequest);
         try {
             checkWait(request);
             queries.startQuery(new PartSubscription(request, queries, parts, pins));
@@ -310,13 +323,27 @@ public final class QueryEngine implements Component {
             reviewedAtNanos = nowNanos;
             model.updateDrainFallback(nowNanos);
             model.refresh();
-            screens.getScheduler().getAdmission().review(nowNanos);
-            sweeps.getScheduler().getAdmission().review(nowNanos);
+            reviewBacklogs(nowNanos);
         }
         health.checkProbes(nowNanos);
         queries.tick(getStatus().getLoad() <= CoordinatorRouting.STALLING_LOAD, nowNanos);
         tasks.reviewTasks(nowNanos);
         scheduleDispatch();
+    }
+
+    /** Borrows workers for a backlog, and sheds queries if that is not enough. */
+    private void reviewBacklogs(long nowNanos) {
+        List<AdmissionController> lanes = List.of(
+                screens.getScheduler().getAdmission(), sweeps.getScheduler().getAdmission());
+        int borrowedCount = model.getJoinPool().getBorrowedCount();
+        double rowNanos = model.predictBottleneckRowNanos();
+        borrower.review(
+                Math.max(lanes.getFirst().predictBacklogNanos(), lanes.getLast().predictBacklogNanos()), nowNanos);
+        if (model.getJoinPool().getBorrowedCount() != borrowedCount) {
+            model.refresh();
+            lanes.forEach(lane -> lane.scaleCapacity(rowNanos / model.predictBottleneckRowNanos()));
+        }
+        lanes.forEach(lane -> lane.review(nowNanos));
     }
 
     /** Returns what this coordinator tells its callers about itself. It is recomputed once in a tick. */
@@ -337,9 +364,17 @@ public final class QueryEngine implements Component {
                             || queries.getDecisionRecorder().isOverloaded()
                             || (member != null && member.getDraining()))
                     .setTopologyEpoch(topologyEpoch)
+                    .setMovesVersion(getGroupMoves().getVersion())
                     .build();
         }
         return status;
+    }
+
+    private LoadReport.Builder measureLoad() {
+        return LoadReport.newBuilder()
+                .setLoad((float) loadMeter.getOwnLoad(loop.nanoTime()))
+                .setIsUnavailable(
+                        getStatus().getDraining() || getStatus().getLoad() > CoordinatorRouting.STALLING_LOAD);
     }
 
     /** Tells callers to prefer other coordinators. */

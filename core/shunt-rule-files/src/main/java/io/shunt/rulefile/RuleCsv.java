@@ -28,7 +28,8 @@ public final class RuleCsv {
         CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
         List<RuleField> fields = RuleField.ALL.stream()
                 .filter(field -> !OPTIONAL_COLUMNS.contains(field)
-                        || ruleSet.rules().stream().anyMatch(rule -> !field.getValues(rule).isEmpty()))
+                        || ruleSet.rules().stream()
+                                .anyMatch(rule -> !field.getValues(rule).isEmpty()))
                 .toList();
         writer.writeRecord(Stream.concat(
                         fields.stream().map(RuleField::toString),

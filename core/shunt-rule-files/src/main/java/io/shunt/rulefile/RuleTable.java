@@ -20,7 +20,9 @@ final class RuleTable {
     static final int MAX_HEADER_ROW = 100;
 
     static final String HEADER_NOT_FOUND = "found no header row, expected the columns id, action and at least one of "
-            + RuleField.ALL.stream().filter(field -> field.isCondition() && field != RuleField.MATCH).toList();
+            + RuleField.ALL.stream()
+                    .filter(field -> field.isCondition() && field != RuleField.MATCH)
+                    .toList();
 
     /** Starts the header of an empty column, which records an export's version through any edit in a spreadsheet. */
     static final String BASE_VERSION_PREFIX = "base_version=";

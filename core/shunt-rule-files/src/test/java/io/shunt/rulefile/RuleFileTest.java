@@ -1,7 +1,5 @@
 package io.shunt.rulefile;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import static io.shunt.testkit.RandomRules.SCORERS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -12,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
@@ -465,7 +465,8 @@ class RuleFileTest {
 
     @Test
     void readsAndExportsModeAndMatchInEveryFormat() throws IOException {
-        String csv = "id,action,Mode,party,Match\na,block,Shadow,Velma,FUZZY\nb,block,enforce,Ian,whole_name\nc,block,,Dov,tokens\n";
+        String csv =
+                "id,action,Mode,party,Match\na,block,Shadow,Velma,FUZZY\nb,block,enforce,Ian,whole_name\nc,block,,Dov,tokens\n";
         List<Rule> expected = List.of(
                 createPartyRule("a", "Velma", NameMatch.FUZZY).withMode(RuleMode.SHADOW),
                 createPartyRule("b", "Ian", NameMatch.WHOLE_NAME),
@@ -481,12 +482,18 @@ class RuleFileTest {
             assertThat(parse(content)).isEqualTo(expected);
         }
         assertThat(new String(exportCsv(expected.subList(2, 3)), UTF_8)).doesNotContain("mode", "match");
-        assertRejected(csv.replace("Shadow", "trial").getBytes(UTF_8), "mode=\"trial\" is invalid, expected \"enforce\" or \"shadow\"");
+        assertRejected(
+                csv.replace("Shadow", "trial").getBytes(UTF_8),
+                "mode=\"trial\" is invalid, expected \"enforce\" or \"shadow\"");
         assertRejected(csv.replace("FUZZY", "near").getBytes(UTF_8), "match=\"near\" is invalid");
     }
 
     private static Rule createPartyRule(String id, String name, NameMatch match) {
-        return new Rule(id, Action.BLOCK, "", Conditions.builder().party(name).match(match).build());
+        return new Rule(
+                id,
+                Action.BLOCK,
+                "",
+                Conditions.builder().party(name).match(match).build());
     }
 
     private static byte[] createCsv(String field, String cell) {

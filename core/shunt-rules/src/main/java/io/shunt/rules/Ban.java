@@ -1,9 +1,9 @@
 package io.shunt.rules;
 
-import io.shunt.api.RuleMode;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -75,7 +75,10 @@ final class Ban {
             case MODE -> rule.mode() == RuleMode.ENFORCE;
             case MATCH ->
                 rule.conditions().party().isEmpty()
-                        || rule.conditions().match().compareTo(other.rule.conditions().match()) > 0;
+                        || rule.conditions()
+                                        .match()
+                                        .compareTo(other.rule.conditions().match())
+                                > 0;
             case EXCEPT_PARTY -> other.getItems(field).containsAll(getItems(field));
             case PARTY, KEYWORD, HS_PREFIX, ORIGIN, DESTINATION, UN_NUMBER, MISSING ->
                 values.isEmpty() || (!otherValues.isEmpty() && coversItems(other, field));

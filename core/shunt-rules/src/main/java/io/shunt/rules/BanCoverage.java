@@ -1,7 +1,7 @@
 package io.shunt.rules;
 
-import io.shunt.api.RuleMode;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.shunt.rules;
 
-import io.shunt.api.NameMatch;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.ShuntException;
 import java.util.Arrays;
 import java.util.List;

@@ -89,7 +89,7 @@ public final class DeltaIndex {
                             List.copyOf(shadowRuleIds.subList(0, listedCount)),
                             match.isShadowTruncated() || listedCount < shadowRuleIds.size()),
                     blockingCount,
- demand);
+                    demand);
         }
 
         /** A truncated list may lack a form of {@code fromVersion}, and stays a subset of the matching rules. */

@@ -45,7 +45,9 @@ final class FuzzySearch {
             int start = tokenOffsets.get(first);
             for (int next = first + 1; next <= tokenCount && tokenOffsets.get(next) - start <= maxLength + 1; next++) {
                 int end = tokenOffsets.get(next);
-                for (int length = Math.max(NameEdits.MIN_WORD_LENGTH, end - start - 1); length <= end - start + 1; length++) {
+                for (int length = Math.max(NameEdits.MIN_WORD_LENGTH, end - start - 1);
+                        length <= end - start + 1;
+                        length++) {
                     int halfLength = getHalfLength(length);
                     filter.probeKey(computeKey(NameScope.EDITED_END, getHash(start, start + halfLength), length), keys);
                     filter.probeKey(computeKey(NameScope.EDITED_START, getHash(end - halfLength, end), length), keys);

@@ -72,7 +72,8 @@ public final class MatchExplainer {
     private void addItem(Item item, Rule rule, RuleStore store) {
         Conditions.Builder builder = Conditions.builder();
         Conditions conditions = (switch (item.field()) {
-                    case PARTY -> builder.party(item.text()).match(rule.conditions().match());
+                    case PARTY ->
+                        builder.party(item.text()).match(rule.conditions().match());
                     case KEYWORD -> builder.keyword(item.text());
                     case HS_PREFIX -> builder.hsPrefix(item.text());
                     case ORIGIN -> builder.origin(item.text());
@@ -126,7 +127,8 @@ public final class MatchExplainer {
             for (FieldText name : List.of(scan.shipper, scan.consignee)) {
                 if (segment.rules.isParty(ordinal, scan, name)
                         && !item.exemptNames().contains(name.getExemptionName(scan.fields))) {
-                    details.add(new MatchDetail(item.ruleId(), name.equals(scan.shipper) ? "shipper" : "consignee", item.text()));
+                    details.add(new MatchDetail(
+                            item.ruleId(), name.equals(scan.shipper) ? "shipper" : "consignee", item.text()));
                 }
             }
         } else if (segment.rules.matches(ordinal, scan)) {

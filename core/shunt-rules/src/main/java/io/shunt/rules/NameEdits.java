@@ -21,7 +21,10 @@ final class NameEdits {
     static boolean containsEdited(NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd) {
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
             if (mayBeEdited(field, start, phrases, phraseStart, phraseEnd)
-                    && isEdited(field, start, phrases.subSequence(phraseStart, phraseEnd).toString())) {
+                    && isEdited(
+                            field,
+                            start,
+                            phrases.subSequence(phraseStart, phraseEnd).toString())) {
                 return true;
             }
         }
@@ -36,7 +39,8 @@ final class NameEdits {
             int middleEnd = firstEnd < field.length() ? field.findTokenEnd(firstEnd + 1) : firstEnd;
             if (middleEnd < field.length()
                     && field.getPhrase(start, firstEnd).equals(words[0])
-                    && field.getPhrase(middleEnd + 1, field.findTokenEnd(middleEnd + 1)).equals(words[1])) {
+                    && field.getPhrase(middleEnd + 1, field.findTokenEnd(middleEnd + 1))
+                            .equals(words[1])) {
                 return true;
             }
         }
@@ -44,7 +48,8 @@ final class NameEdits {
     }
 
     /** Ignores gaps and allocates nothing, because most candidates share only half of their letters with the field. */
-    private static boolean mayBeEdited(NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+    private static boolean mayBeEdited(
+            NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
         int index = start;
         int phraseIndex = phraseStart;
         while (phraseIndex < end && index < field.length() && field.charAt(index) == phrases.charAt(phraseIndex)) {
@@ -56,12 +61,16 @@ final class NameEdits {
         // After a substitution or a transposition, the letters agree from the second next on.
         return startsWithLetters(field, index, phrases, phraseNext, end)
                 || startsWithLetters(field, next, phrases, phraseIndex, end)
-                || startsWithLetters(field, findNextLetter(field, next), phrases, findNextLetter(phrases, phraseNext, end), end);
+                || startsWithLetters(
+                        field, findNextLetter(field, next), phrases, findNextLetter(phrases, phraseNext, end), end);
     }
 
-    private static boolean startsWithLetters(NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+    private static boolean startsWithLetters(
+            NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
         int index = start;
-        for (int phraseIndex = phraseStart; phraseIndex < end; phraseIndex = findNextLetter(phrases, phraseIndex, end)) {
+        for (int phraseIndex = phraseStart;
+                phraseIndex < end;
+                phraseIndex = findNextLetter(phrases, phraseIndex, end)) {
             if (index >= field.length() || field.charAt(index) != phrases.charAt(phraseIndex)) {
                 return false;
             }
@@ -80,7 +89,8 @@ final class NameEdits {
                 String letter = index < field.length() ? String.valueOf(field.charAt(index)) : "";
                 if (isEditable
                         && listEdits(phrase, offset, wordEnd, letter)
-                                .anyMatch(edit -> field.findMatchEnd(start, edit, 0, edit.length()) <= field.length())) {
+                                .anyMatch(
+                                        edit -> field.findMatchEnd(start, edit, 0, edit.length()) <= field.length())) {
                     return true;
                 }
                 if (offset < wordEnd) {

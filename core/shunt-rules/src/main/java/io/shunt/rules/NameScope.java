@@ -67,12 +67,14 @@ enum NameScope {
         int start = markerStart + marker.length();
         return switch (this) {
             case TOKENS -> field.contains(phrases, start, end) || field.containsInverted(phrases, start, end);
-            case WHOLE_NAME -> 
+            case WHOLE_NAME ->
                 (field.contains(phrases, start, end) && isWholeName(field, phrases, start, end))
                         || (field.containsInverted(phrases, start, end)
                                 && field.countLetters(0) == NormalizedText.countLetters(phrases, start, end));
-            case EDITED_END, EDITED_START -> field.listOrders().stream().anyMatch(order -> NameEdits.containsEdited(order, phrases, start, end));
-            case SPLIT -> field.listOrders().stream().anyMatch(order -> NameEdits.containsSplit(order, phrases, start, end));
+            case EDITED_END, EDITED_START ->
+                field.listOrders().stream().anyMatch(order -> NameEdits.containsEdited(order, phrases, start, end));
+            case SPLIT ->
+                field.listOrders().stream().anyMatch(order -> NameEdits.containsSplit(order, phrases, start, end));
             case TRUNCATED ->
                 field.length() > 0
                         && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()

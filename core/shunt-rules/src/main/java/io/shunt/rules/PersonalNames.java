@@ -19,7 +19,8 @@ final class PersonalNames {
             transport travel trust union university
             """.split("\\s"));
     static final Set<String> PARTICLES =
-            Set.of("abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y".split(" "));
+            Set.of("abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y"
+                    .split(" "));
 
     private static final int MAX_WORD_COUNT = 6;
 
@@ -56,7 +57,8 @@ final class PersonalNames {
     /** {@code words} start with the given name. */
     private static void addForms(List<String> words, Consumer<String> action) {
         int count = words.size();
-        if (count == 2 && String.join("", words).chars().noneMatch(character -> NormalizedText.isGap((char) character))) {
+        if (count == 2
+                && String.join("", words).chars().noneMatch(character -> NormalizedText.isGap((char) character))) {
             action.accept(NameScope.SPLIT.markPhrase(String.join(" ", words)));
         }
         for (int index = 1; index < count - 1; index++) {

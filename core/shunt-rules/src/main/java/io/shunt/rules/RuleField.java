@@ -1,9 +1,9 @@
 package io.shunt.rules;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.api.ShuntException;
 import java.util.Arrays;
 import java.util.List;
@@ -76,7 +76,8 @@ public enum RuleField {
             case ID -> List.of(rule.id());
             case ACTION -> List.of(formatConstant(rule.action()));
             case MODE -> rule.mode() == RuleMode.ENFORCE ? List.of() : List.of(formatConstant(rule.mode()));
-            case MATCH -> conditions.match() == NameMatch.TOKENS ? List.of() : List.of(formatConstant(conditions.match()));
+            case MATCH ->
+                conditions.match() == NameMatch.TOKENS ? List.of() : List.of(formatConstant(conditions.match()));
             case PARTY -> conditions.party();
             case EXCEPT_PARTY -> conditions.exceptParty();
             case KEYWORD -> conditions.keyword();

@@ -1,8 +1,7 @@
 package io.shunt.rules;
 
-import io.shunt.api.Limits;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
+import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -283,7 +283,9 @@ public final class RuleIndex implements RowMatcher {
         for (int index = 0; index < ordinals.size(); index++) {
             int ordinal = ordinals.get(index);
             boolean isShadow = segment.rules.isShadow(ordinal);
-            if ((isShadow && isShadowTruncated) || deletedOrdinals.get(ordinal) || !segment.rules.matches(ordinal, scan)) {
+            if ((isShadow && isShadowTruncated)
+                    || deletedOrdinals.get(ordinal)
+                    || !segment.rules.matches(ordinal, scan)) {
                 continue;
             }
             if (isShadow) {
@@ -295,7 +297,8 @@ public final class RuleIndex implements RowMatcher {
                 return null;
             } else {
                 ruleIds.add(segment.rules.getId(ordinal));
-                verdict = verdict == Verdict.BLOCK || segment.rules.isBlocking(ordinal) ? Verdict.BLOCK : Verdict.INSPECT;
+                verdict =
+                        verdict == Verdict.BLOCK || segment.rules.isBlocking(ordinal) ? Verdict.BLOCK : Verdict.INSPECT;
             }
         }
         if (ruleIds.isEmpty() && shadowRuleIds.isEmpty()) {

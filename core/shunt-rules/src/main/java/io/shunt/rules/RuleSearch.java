@@ -42,7 +42,9 @@ public final class RuleSearch implements Predicate<Rule> {
         return RuleField.ALL.stream()
                         .flatMap(field -> field.getValues(rule).stream())
                         .anyMatch(this::mentionsText)
-                || matchesText(conditions.party(), (builder, items) -> builder.party(items).match(conditions.match()))
+                || matchesText(
+                        conditions.party(),
+                        (builder, items) -> builder.party(items).match(conditions.match()))
                 || matchesText(conditions.keyword(), Conditions.Builder::keyword)
                 || matchesText(conditions.hsPrefix(), Conditions.Builder::hsPrefix)
                 || matchesText(conditions.unNumber(), Conditions.Builder::unNumber);

@@ -31,7 +31,8 @@ class MatchExplainerTest {
                 .hsCode("93063010")
                 .weightG(501L)
                 .build();
-        var explainer = new MatchExplainer(List.of(new Rule("sis", Action.BLOCK, "", conditions)), MatchingVersion.LATEST);
+        var explainer =
+                new MatchExplainer(List.of(new Rule("sis", Action.BLOCK, "", conditions)), MatchingVersion.LATEST);
 
         assertThat(explainer.explainMatch(ScanCodec.locateFields(ScanCodec.encode(scan)), Set.of("sis")))
                 .containsExactly(
@@ -59,7 +60,8 @@ class MatchExplainerTest {
                             .filter(rule -> ruleIds.contains(rule.id()))
                             .flatMap(rule -> NaiveDetails.listDetails(rule, scan).stream())
                             .toList());
-            assertThat(Set.copyOf(details.stream().map(MatchDetail::ruleId).toList())).isEqualTo(ruleIds);
+            assertThat(Set.copyOf(details.stream().map(MatchDetail::ruleId).toList()))
+                    .isEqualTo(ruleIds);
             detailCount += details.size();
         }
         assertThat(detailCount).isGreaterThan(1_000);
@@ -67,8 +69,11 @@ class MatchExplainerTest {
 
     @Test
     void refusesRulesPastItsLimit() {
-        String[] keywords = IntStream.range(0, 10_000).mapToObj(index -> "k".repeat(500) + index).toArray(String[]::new);
-        var rule = new Rule("long", Action.BLOCK, "", Conditions.builder().keyword(keywords).build());
+        String[] keywords = IntStream.range(0, 10_000)
+                .mapToObj(index -> "k".repeat(500) + index)
+                .toArray(String[]::new);
+        var rule = new Rule(
+                "long", Action.BLOCK, "", Conditions.builder().keyword(keywords).build());
 
         assertThatThrownBy(() -> new MatchExplainer(List.of(rule), MatchingVersion.LATEST))
                 .hasMessageContaining("omit match_details");

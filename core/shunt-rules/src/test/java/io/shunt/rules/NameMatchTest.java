@@ -1,11 +1,9 @@
 package io.shunt.rules;
 
+import static io.shunt.rules.ConditionsTest.createScan;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
-import java.util.EnumSet;
-import java.util.Collections;
-import static io.shunt.rules.ConditionsTest.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -105,7 +105,8 @@ class NameMatchTest {
         int fuzzyOnlyCount = 0;
         for (List<Rule> rules : matches) {
             Map<String, List<NameMatch>> matchesByItem = rules.stream()
-                    .collect(groupingBy(Rule::note, mapping(rule -> rule.conditions().match(), toList())));
+                    .collect(groupingBy(
+                            Rule::note, mapping(rule -> rule.conditions().match(), toList())));
             for (List<NameMatch> itemMatches : matchesByItem.values()) {
                 assertThat(itemMatches).containsAll(EnumSet.range(Collections.min(itemMatches), NameMatch.FUZZY));
                 fuzzyOnlyCount += itemMatches.contains(NameMatch.TOKENS) ? 0 : 1;
@@ -122,13 +123,18 @@ class NameMatchTest {
                 .match(NameMatch.FUZZY)
                 .build();
 
-        assertThat(ConditionsTest.matches(conditions, createScan().shipper("Velmatec Ltd").build())).isFalse();
-        assertThat(ConditionsTest.matches(conditions, createScan().consignee("Velmatec AB").build())).isTrue();
+        assertThat(ConditionsTest.matches(
+                        conditions, createScan().shipper("Velmatec Ltd").build()))
+                .isFalse();
+        assertThat(ConditionsTest.matches(
+                        conditions, createScan().consignee("Velmatec AB").build()))
+                .isTrue();
     }
 
     @Test
     void refusesAMatchWithoutParty() {
-        Conditions conditions = Conditions.builder().keyword("ivory").match(NameMatch.FUZZY).build();
+        Conditions conditions =
+                Conditions.builder().keyword("ivory").match(NameMatch.FUZZY).build();
 
         assertThatThrownBy(() -> RuleValidator.validate(new Rule("ivory", Action.BLOCK, "", conditions), List.of()))
                 .hasMessageContaining("match=\"fuzzy\" requires party");
@@ -149,7 +155,8 @@ class NameMatchTest {
         List<Rule> rules = new ArrayList<>();
         for (String item : items) {
             for (NameMatch match : NameMatch.values()) {
-                Conditions conditions = Conditions.builder().party(item).match(match).build();
+                Conditions conditions =
+                        Conditions.builder().party(item).match(match).build();
                 rules.add(new Rule(Integer.toString(rules.size()), Action.BLOCK, item, conditions));
             }
         }

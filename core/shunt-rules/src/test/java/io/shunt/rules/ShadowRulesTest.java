@@ -23,14 +23,17 @@ import org.junit.jupiter.api.Test;
 class ShadowRulesTest {
     private static final List<String> SCORERS = List.of("risk");
     private static final int[] SCORES = {1};
-    private static final ScanFields SCAN = ScanCodec.locateFields(ScanCodec.encode(ConditionsTest.createScan().build()));
-    private static final List<Rule> BROAD_RULES =
-            IntStream.range(0, 100).mapToObj(index -> createShadowRule("s" + index)).toList();
+    private static final ScanFields SCAN =
+            ScanCodec.locateFields(ScanCodec.encode(ConditionsTest.createScan().build()));
+    private static final List<Rule> BROAD_RULES = IntStream.range(0, 100)
+            .mapToObj(index -> createShadowRule("s" + index))
+            .toList();
 
     @Test
     void listsAShadowRuleWithoutChangingTheVerdict() {
         RuleIndex index = RuleIndex.build(List.of(createShadowRule("trial")), SCORERS);
-        var inspection = new Rule("check", Action.INSPECT, "", createShadowRule("trial").conditions());
+        var inspection =
+                new Rule("check", Action.INSPECT, "", createShadowRule("trial").conditions());
 
         assertThat(index.match(SCAN, SCORES)).isEqualTo(new Match(Verdict.CLEAR, List.of(), List.of("trial"), false));
         assertThat(index.apply(List.of(inspection), List.of()).match(SCAN, SCORES))
@@ -45,7 +48,9 @@ class ShadowRulesTest {
         Match match = index.tryMatch(SCAN, SCORES, 1);
 
         assertThat(match.withoutShadowRules()).isEqualTo(new Match(Verdict.BLOCK, List.of("ban")));
-        assertThat(match.shadowRuleIds()).hasSize(Limits.MAX_SHADOW_RULES_PER_ROW).isSorted();
+        assertThat(match.shadowRuleIds())
+                .hasSize(Limits.MAX_SHADOW_RULES_PER_ROW)
+                .isSorted();
         assertThat(match.isShadowTruncated()).isTrue();
     }
 
@@ -59,10 +64,14 @@ class ShadowRulesTest {
     @Test
     void keepsATruncatedListASubsetThroughARebase() {
         List<DeltaIndex.Form> forms = compileDelta(BROAD_RULES.subList(1, 100)).findForms(SCAN, SCORES);
-        var joined = new DeltaIndex.CountedMatch(RuleIndex.build(BROAD_RULES, SCORERS).match(SCAN, SCORES), 0);
+        var joined = new DeltaIndex.CountedMatch(
+                RuleIndex.build(BROAD_RULES, SCORERS).match(SCAN, SCORES), 0);
 
-        assertThat(joined.translate(forms, 1, 2).match()).isEqualTo(new Match(Verdict.CLEAR, List.of(), List.of("s0"), true));
-        Match added = new DeltaIndex.CountedMatch(Match.CLEAR, 0).translate(forms, 2, 1).match();
+        assertThat(joined.translate(forms, 1, 2).match())
+                .isEqualTo(new Match(Verdict.CLEAR, List.of(), List.of("s0"), true));
+        Match added = new DeltaIndex.CountedMatch(Match.CLEAR, 0)
+                .translate(forms, 2, 1)
+                .match();
         assertThat(added.shadowRuleIds()).hasSize(Limits.MAX_SHADOW_RULES_PER_ROW);
         assertThat(added.isShadowTruncated()).isTrue();
     }

@@ -1,6 +1,5 @@
 package io.shunt.worker;
 
-import io.shunt.protocol.codec.MatchCodec;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -8,6 +7,7 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;

@@ -147,7 +147,7 @@ public final class Worker implements Component {
             case PROBE -> answerProbe(sender, message.getProbe());
             case SCORE_REQUEST -> scoreRequestServer.onMessage(sender, envelope, delayNanos);
             case ROW_SUSPICION -> scorerExecutor.recordSuspicion(message.getRowSuspicion());
-            case OUTPUT, PROBE_REPLY, SCORE_REPLY, KIND_NOT_SET -> {}
+            case OUTPUT, PROBE_REPLY, SCORE_REPLY, LOAD_POLL, LOAD_REPORT, KIND_NOT_SET -> {}
         }
     }
 

@@ -89,7 +89,8 @@ final class RequestJson {
                 deadline,
                 explain,
                 includeScans,
-                onScoreError, matchDetails);
+                onScoreError,
+                matchDetails);
     }
 
     static RecallRequest readRecall(JsonInput input) {
@@ -131,7 +132,8 @@ final class RequestJson {
                 /* proposal= */ null,
                 // HTTP promises no order among overlapping results, and a gateway's client also serves screens.
                 /* allowsOlderVersion= */ true,
-                ignoresScorerChange, matchDetails);
+                ignoresScorerChange,
+                matchDetails);
     }
 
     static RuleChange readRuleChange(JsonInput input) {

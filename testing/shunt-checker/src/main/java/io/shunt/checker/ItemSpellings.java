@@ -1,10 +1,10 @@
 package io.shunt.checker;
 
-import io.shunt.api.NameMatch;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.LocaleDisplayNames;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
+import io.shunt.api.NameMatch;
 import io.shunt.checker.PartyPattern.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +64,8 @@ final class ItemSpellings {
         return Stream.of(
                         readings.stream()
                                 .flatMap(PartyName::expandVariants)
-                                .map(text -> new PartyPattern(text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
+                                .map(text -> new PartyPattern(
+                                        text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
                         readings.stream().filter(_ -> match == NameMatch.FUZZY).flatMap(NaiveFuzzyNames::listPatterns),
                         readings.stream()
                                 .flatMap(PartyName::expandLongName)

@@ -27,7 +27,9 @@ record NaiveConditions(
     static NaiveConditions parse(Conditions conditions) {
         return new NaiveConditions(
                 conditions,
-                conditions.party().stream().flatMap(item -> ItemSpellings.parseParty(item, conditions.match())).toList(),
+                conditions.party().stream()
+                        .flatMap(item -> ItemSpellings.parseParty(item, conditions.match()))
+                        .toList(),
                 conditions.exceptParty().stream()
                         .map(NaiveConditions::foldExemptName)
                         .toList(),

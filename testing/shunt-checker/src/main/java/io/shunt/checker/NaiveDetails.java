@@ -1,10 +1,10 @@
 package io.shunt.checker;
 
-import java.time.Instant;
 import io.shunt.api.Conditions;
 import io.shunt.api.MatchDetail;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,11 +50,16 @@ public final class NaiveDetails {
                 (builder, item) -> builder.party(item)
                         .match(rule.conditions().match())
                         .exceptParty(rule.conditions().exceptParty().toArray(String[]::new)),
-                Scan.builder("station", "id", Instant.EPOCH, "parcel").shipper(name).build());
+                Scan.builder("station", "id", Instant.EPOCH, "parcel")
+                        .shipper(name)
+                        .build());
     }
 
     private void addItems(
-            String field, List<String> items, BiFunction<Conditions.Builder, String, Conditions.Builder> setter, Scan scan) {
+            String field,
+            List<String> items,
+            BiFunction<Conditions.Builder, String, Conditions.Builder> setter,
+            Scan scan) {
         for (String item : items) {
             if (NaiveConditions.parse(setter.apply(Conditions.builder(), item).build())
                     .matches(ParsedScan.parse(scan), Map.of())) {

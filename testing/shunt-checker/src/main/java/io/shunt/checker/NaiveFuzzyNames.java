@@ -22,7 +22,8 @@ final class NaiveFuzzyNames {
                 && !PartyName.hasCommonFormOrConjunction(reading)) {
             if (reading.hasComma()) {
                 List<Text> sections = reading.splitAtCommas();
-                addInvertedForms(sections.get(1).splitAtHardGaps(), sections.getFirst().splitAtHardGaps(), patterns);
+                addInvertedForms(
+                        sections.get(1).splitAtHardGaps(), sections.getFirst().splitAtHardGaps(), patterns);
             } else {
                 addForms(words, patterns);
             }
@@ -32,17 +33,21 @@ final class NaiveFuzzyNames {
 
     static boolean hasEdited(Text field, Text name) {
         int[] boundaries = name.boundaries().stream().toArray();
-        return listOrders(field).anyMatch(order -> IntStream.range(1, boundaries.length)
-                .filter(index -> name.characters()
-                        .substring(boundaries[index - 1], boundaries[index])
-                        .matches("[^0-9\\x{10000}-\\x{10FFFF}]{5,}"))
-                .anyMatch(index -> hasEditedToken(order, name, boundaries[index - 1], boundaries[index])));
+        return listOrders(field)
+                .anyMatch(order -> IntStream.range(1, boundaries.length)
+                        .filter(index -> name.characters()
+                                .substring(boundaries[index - 1], boundaries[index])
+                                .matches("[^0-9\\x{10000}-\\x{10FFFF}]{5,}"))
+                        .anyMatch(index -> hasEditedToken(order, name, boundaries[index - 1], boundaries[index])));
     }
 
     static boolean hasSplit(Text field, Text name) {
         List<String> expected = name.listTokens();
-        return listOrders(field).map(Text::listTokens).anyMatch(tokens -> IntStream.range(2, tokens.size())
-                .anyMatch(index -> List.of(tokens.get(index - 2), tokens.get(index)).equals(expected)));
+        return listOrders(field)
+                .map(Text::listTokens)
+                .anyMatch(tokens -> IntStream.range(2, tokens.size())
+                        .anyMatch(index -> List.of(tokens.get(index - 2), tokens.get(index))
+                                .equals(expected)));
     }
 
     private static Stream<Text> listOrders(Text field) {
@@ -93,7 +98,9 @@ final class NaiveFuzzyNames {
         var hardGaps = new BitSet();
         name.boundaries().stream().forEach(offset -> boundaries.set(offset < end ? offset : offset + shift));
         name.hardGaps().stream().forEach(offset -> hardGaps.set(offset < end ? offset : offset + shift));
-        String characters = name.characters().substring(0, start) + token + name.characters().substring(end);
+        String characters = name.characters().substring(0, start)
+                + token
+                + name.characters().substring(end);
         return new Text(characters, boundaries, hardGaps, new BitSet(), new BitSet(), new BitSet());
     }
 
@@ -130,7 +137,10 @@ final class NaiveFuzzyNames {
 
     private static PartyPattern join(Scope scope, List<Text> first, List<Text> second) {
         return new PartyPattern(
-                Stream.concat(first.stream(), second.stream()).reduce(Text::joinWithComma).orElseThrow(), scope);
+                Stream.concat(first.stream(), second.stream())
+                        .reduce(Text::joinWithComma)
+                        .orElseThrow(),
+                scope);
     }
 
     private static boolean isParticle(Text word) {

@@ -48,7 +48,7 @@ public final class NaiveMatcher {
     private void add(Entry entry) {
         NaiveConditions conditions = entry.conditions();
         boolean isKeyed = (conditions.source().match() != NameMatch.FUZZY
- && addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry))
+                        && addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry))
                 || addUnderKeys(byKeyword, conditions.keywords(), Text::characters, entry)
                 || addUnderKeys(byUnNumber, conditions.unNumbers(), number -> number, entry)
                 || addUnderKeys(byHsPrefix, conditions.hsPrefixes(), prefix -> prefix, entry)

@@ -1,18 +1,19 @@
 package io.shunt.checker;
 
-import io.shunt.api.MatchDetail;
-import java.util.Set;
-import io.shunt.api.RuleMode;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.Action;
+import io.shunt.api.MatchDetail;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
+import io.shunt.api.RuleMode;
 import io.shunt.api.Scorer;
 import io.shunt.api.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Computes the expected scores and verdicts. Each row is matched once, against the rules of all versions. */
 final class Oracle {

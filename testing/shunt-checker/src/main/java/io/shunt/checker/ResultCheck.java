@@ -1,7 +1,7 @@
 package io.shunt.checker;
 
-import io.shunt.api.Limits;
 import io.shunt.api.FailedRow;
+import io.shunt.api.Limits;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
@@ -213,7 +213,8 @@ final class ResultCheck {
             report(
                     Promise.P1,
                     () -> "gives %s shadow_rule_ids=%s and shadow_truncated=%s, expected %s"
-                            .formatted(row.getLabel(), listed.shadowRuleIds(), listed.isShadowTruncated(), shadowRuleIds));
+                            .formatted(
+                                    row.getLabel(), listed.shadowRuleIds(), listed.isShadowTruncated(), shadowRuleIds));
         }
         if (hasDetails && !Set.copyOf(listed.matches()).equals(oracle.getDetails(row, content))) {
             report(
@@ -240,7 +241,10 @@ final class ResultCheck {
     private static boolean hasShadowRules(ResultRow listed, List<String> expectedIds) {
         List<String> ids = listed.shadowRuleIds();
         return ids.size() <= Limits.MAX_SHADOW_RULES_PER_ROW
-                && ids.equals(listed.isShadowTruncated() ? expectedIds.stream().filter(ids::contains).toList() : expectedIds);
+                && ids.equals(
+                        listed.isShadowTruncated()
+                                ? expectedIds.stream().filter(ids::contains).toList()
+                                : expectedIds);
     }
 
     private boolean hasExpectedOutput(ResultRow listed, Row row) {

@@ -179,7 +179,10 @@ record Text(
     }
 
     List<String> listTokens() {
-        return splitAt(boundaries).stream().map(Text::characters).filter(token -> !token.isEmpty()).toList();
+        return splitAt(boundaries).stream()
+                .map(Text::characters)
+                .filter(token -> !token.isEmpty())
+                .toList();
     }
 
     private List<Text> splitAt(BitSet offsets) {

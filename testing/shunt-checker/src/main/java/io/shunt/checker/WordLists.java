@@ -70,7 +70,8 @@ final class WordLists {
             research service services shipping society solutions steel systems technologies technology the trade trading
             transport travel trust union university
             """);
-    static final List<String> PARTICLES = splitWords("abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y");
+    static final List<String> PARTICLES = splitWords(
+            "abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y");
 
     private WordLists() {}
 

@@ -101,8 +101,9 @@ public record RandomFaultRun(
         if (forcesReplans) {
             policy = "replan-at-" + CHECKPOINTS.get(random.nextInt(CHECKPOINTS.size()));
         }
-        // By default, these clusters have too few replica groups for a sweep to have several parts.
-        Map<String, String> tuning = random.nextBoolean() ? Map.of("groups_per_shard", "1") : Map.of();
+        // By default, these clusters have so few workers that every shard has them all, and none borrows any.
+        Map<String, String> tuning =
+                random.nextBoolean() ? Map.of("workers_per_shard", "1", "shards_per_worker", "1") : Map.of();
         return new Scenario(workload, policy, tuning, /* checksInvariants= */ true);
     }
 

@@ -40,8 +40,8 @@ class LargeMatchTest {
     private static final Instant FROM =
             Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).minusSeconds(100);
 
-    private final Simulation simulation = new Simulation(
-            new Scenario(WorkloadParser.parse(WORKLOAD, Map.of()), "adaptive", Map.of("groups_per_shard", "1"), false));
+    private final Simulation simulation =
+            new Simulation(new Scenario(WorkloadParser.parse(WORKLOAD, Map.of()), "adaptive", Map.of(), false));
     private final SimulatedCluster.Client client = simulation.getCluster().startClient();
     private int maxUnpackedCount;
 

@@ -58,8 +58,7 @@ class LongSweepTest {
             Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).minusSeconds(100);
 
     private final Workload workload = WorkloadParser.parse(WORKLOAD, Map.of());
-    private final Simulation simulation =
-            new Simulation(new Scenario(workload, "adaptive", Map.of("groups_per_shard", "1"), false));
+    private final Simulation simulation = new Simulation(new Scenario(workload, "adaptive", Map.of(), false));
     private final SimulatedCluster.Client client = simulation.getCluster().startClient();
     private final ScanGenerator generator = new ScanGenerator(workload, FROM);
 

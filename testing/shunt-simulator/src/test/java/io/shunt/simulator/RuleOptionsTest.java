@@ -65,7 +65,8 @@ class RuleOptionsTest {
         assertThat(sweep(createSweep(false)).rows()).isEmpty();
         assertThat(recall(new RecallRequest(enforcedVersion, TIMEOUT)).rows())
                 .hasSize(10)
-                .allMatch(row -> row.previousVerdict() == Verdict.BLOCK && row.shadowRuleIds().equals(List.of("ban")));
+                .allMatch(row -> row.previousVerdict() == Verdict.BLOCK
+                        && row.shadowRuleIds().equals(List.of("ban")));
         changeRules(createBroadShadowRules(1));
         assertThat(recall(new RecallRequest(shadowVersion, TIMEOUT)).rows()).isEmpty();
     }
@@ -81,7 +82,8 @@ class RuleOptionsTest {
         assertThat(result.ruleCounts()).isEqualTo(Map.of("ban", scanCount / 3L));
         assertThat(result.rows())
                 .hasSize(scanCount)
-                .allMatch(row -> row.isShadowTruncated() && row.shadowRuleIds().size() == Limits.MAX_SHADOW_RULES_PER_ROW);
+                .allMatch(row ->
+                        row.isShadowTruncated() && row.shadowRuleIds().size() == Limits.MAX_SHADOW_RULES_PER_ROW);
     }
 
     /** The screen has several pages, and the sweep several parts. */
@@ -99,7 +101,8 @@ class RuleOptionsTest {
         assertDetails(sweep(createSweep(true).withMatchDetails()), "OOO Velmatek");
         assertDetails(recall(new RecallRequest(emptyVersion, TIMEOUT).withMatchDetails()), "OOO Velmatek");
         RuleChange proposal = RuleChange.of(List.of(createBan("Velmatek Ltd")), List.of());
-        var preview = new RecallRequest(emptyVersion, null, null, null, TIMEOUT, false, false, OnScoreError.FAIL, proposal);
+        var preview =
+                new RecallRequest(emptyVersion, null, null, null, TIMEOUT, false, false, OnScoreError.FAIL, proposal);
         assertDetails(recall(preview.withMatchDetails()), "Velmatek Ltd");
         QueryResult afterPreview = screen(screen.withMatchDetails());
         assertThat(afterPreview.ruleVersion()).isEqualTo(version);
@@ -108,8 +111,9 @@ class RuleOptionsTest {
 
     private static void assertDetails(QueryResult result, String item) {
         assertThat(result.rows()).filteredOn(RuleOptionsTest::isBanned).hasSize(1_000);
-        assertThat(result.rows()).allSatisfy(row -> assertThat(row.matches())
-                .isEqualTo(isBanned(row) ? List.of(new MatchDetail("ban", "consignee", item)) : List.of()));
+        assertThat(result.rows())
+                .allSatisfy(row -> assertThat(row.matches())
+                        .isEqualTo(isBanned(row) ? List.of(new MatchDetail("ban", "consignee", item)) : List.of()));
     }
 
     private static boolean isBanned(ResultRow row) {
@@ -125,12 +129,23 @@ class RuleOptionsTest {
     }
 
     private static Rule createBan(String item) {
-        return new Rule("ban", Action.BLOCK, "", Conditions.builder().party("Quorvane", item).match(NameMatch.FUZZY).build());
+        return new Rule(
+                "ban",
+                Action.BLOCK,
+                "",
+                Conditions.builder()
+                        .party("Quorvane", item)
+                        .match(NameMatch.FUZZY)
+                        .build());
     }
 
     private static List<Rule> createBroadShadowRules(int count) {
         return IntStream.range(0, count)
-                .mapToObj(index -> new Rule("broad-" + index, Action.BLOCK, "", Conditions.builder().minScore(0).build())
+                .mapToObj(index -> new Rule(
+                                "broad-" + index,
+                                Action.BLOCK,
+                                "",
+                                Conditions.builder().minScore(0).build())
                         .withMode(RuleMode.SHADOW))
                 .toList();
     }

@@ -97,14 +97,24 @@ class SimulationTest {
         assertThat(report.violations()).isEmpty();
     }
 
-    /** The role has one node, so no hedge avoids the stall. */
+    /** The role has one node, so no hedge avoids the stall. The run is long enough for about ten replies to stall. */
     @ParameterizedTest
     @CsvSource({"coordinator, 0.002", "catalog, 0.03"})
     void connectionStallDelaysOnlyAShareOfTheQueries(String role, String share) {
         String fault = """
                 [{"kind": "connection_stall", "target": {"role": "%s"}, "share": %s, "delay_ms": 100, "at_s": 0}]
                 """.formatted(role, share);
-        var latency = simulate("static", Map.of("faults", fault, "cluster.catalog", "1", "cluster.coordinators", "1"))
+        var latency = simulate(
+                        "static",
+                        Map.of(
+                                "faults",
+                                fault,
+                                "cluster.catalog",
+                                "1",
+                                "cluster.coordinators",
+                                "1",
+                                "duration_s",
+                                "30"))
                 .classes()
                 .get("belt")
                 .latencyMs();

@@ -1,12 +1,12 @@
 package io.shunt.cli.query;
 
-import io.shunt.cli.MatchText;
-import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.FailedRow;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
+import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Verdict;
+import io.shunt.cli.MatchText;
 import io.shunt.cli.TextTable;
 import io.shunt.client.ShuntClient;
 import io.shunt.json.JsonOutput;
@@ -83,7 +83,8 @@ final class QueryOptions {
         if (!result.rows().isEmpty()) {
             output.println(formatRows(result.rows()));
         }
-        if (matchDetails && result.rows().stream().anyMatch(row -> !row.matches().isEmpty())) {
+        if (matchDetails
+                && result.rows().stream().anyMatch(row -> !row.matches().isEmpty())) {
             output.println(formatMatchDetails(result.rows()));
         }
         if (!result.failedRows().isEmpty()) {
@@ -109,7 +110,8 @@ final class QueryOptions {
                     row.scores().entrySet().stream()
                             .map(score -> score.getKey() + "=" + score.getValue())
                             .collect(Collectors.joining(" ")),
-                    MatchText.formatRules(new Match(row.verdict(), row.ruleIds(), row.shadowRuleIds(), row.isShadowTruncated())));
+                    MatchText.formatRules(
+                            new Match(row.verdict(), row.ruleIds(), row.shadowRuleIds(), row.isShadowTruncated())));
         }
         return table.format();
     }

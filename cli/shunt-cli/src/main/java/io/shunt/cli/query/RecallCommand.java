@@ -69,7 +69,8 @@ public final class RecallCommand implements Callable<Integer> {
                 options.getOnScoreError(),
                 /* proposal= */ null,
                 /* allowsOlderVersion= */ false,
-                ignoresScorerChange, options.hasMatchDetails());
+                ignoresScorerChange,
+                options.hasMatchDetails());
         PrintWriter progress = spec.commandLine().getErr();
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);

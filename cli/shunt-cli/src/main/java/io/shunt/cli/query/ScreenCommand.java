@@ -47,7 +47,11 @@ public final class ScreenCommand implements Callable<Integer> {
             List<Scan> scans = ScanFile.readScans(file.equals("-") ? System.in : Files.newInputStream(Path.of(file)));
             QueryOptions.awaitConnection(client);
             ScreenResult screened = client.screen(new ScreenRequest(
-                            scans, options.getDeadline(), options.isExplained(), options.getOnScoreError(), options.hasMatchDetails()))
+                            scans,
+                            options.getDeadline(),
+                            options.isExplained(),
+                            options.getOnScoreError(),
+                            options.hasMatchDetails()))
                     .join();
             options.printResult(spec.commandLine().getOut(), screened.result(), screened.stored());
             if (!screened.storeOutcome().isDone()) {

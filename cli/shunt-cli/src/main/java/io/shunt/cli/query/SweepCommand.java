@@ -75,7 +75,8 @@ public final class SweepCommand implements Callable<Integer> {
                 options.getDeadline(),
                 options.isExplained(),
                 /* includeScans= */ false,
-                options.getOnScoreError(), options.hasMatchDetails());
+                options.getOnScoreError(),
+                options.hasMatchDetails());
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);
             options.printResult(

@@ -1,6 +1,5 @@
 package io.shunt.cli.rules;
 
-import io.shunt.cli.MatchText;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.OnScoreError;
@@ -11,6 +10,7 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
+import io.shunt.cli.MatchText;
 import io.shunt.cli.TextTable;
 import io.shunt.json.ResultJson;
 import io.shunt.rules.RuleDiff;

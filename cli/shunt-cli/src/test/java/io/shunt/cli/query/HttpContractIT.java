@@ -144,11 +144,17 @@ class HttpContractIT {
                         formatScan(47, "b", ", \"shipper\": \"Ian Tarvelli\""))
                 .assertSuccess();
 
-        JsonNode result = sweep(47, ", \"include\": \"all\", \"match_details\": true").assertSuccess();
+        JsonNode result =
+                sweep(47, ", \"include\": \"all\", \"match_details\": true").assertSuccess();
         changeRules("\"delete\": [\"fuzzy\", \"whole\", \"trial\"]").assertSuccess();
 
-        assertThat(result.path("rows").valueStream().map(row -> "%s %s %s"
-                        .formatted(row.path("verdict").asString(), row.path("shadow_rule_ids"), row.path("matches"))))
+        assertThat(result.path("rows")
+                        .valueStream()
+                        .map(row -> "%s %s %s"
+                                .formatted(
+                                        row.path("verdict").asString(),
+                                        row.path("shadow_rule_ids"),
+                                        row.path("matches"))))
                 .containsExactlyInAnyOrder("clear [\"trial\"] ", """
                         block  [{"rule_id":"fuzzy","field":"shipper","item":"Bank Velma"},\
                         {"rule_id":"whole","field":"consignee","item":"IAN LIMITED"}]""");

@@ -1,14 +1,14 @@
 package io.shunt.protocol.codec;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.RuleRecord;
 import java.io.IOException;
@@ -64,7 +64,13 @@ public final class CanonicalRuleParser {
         String source = readNonEmptyText(RuleRecord.SOURCE_FIELD_NUMBER);
         Long isShadow = readNumber(RuleRecord.IS_SHADOW_FIELD_NUMBER, 1, 1);
         return hasCanonicalValues && canonicalSize == size
-                ? new Rule(id, blocks == null ? Action.INSPECT : Action.BLOCK, note, conditions, source, isShadow == null ? RuleMode.ENFORCE : RuleMode.SHADOW)
+                ? new Rule(
+                        id,
+                        blocks == null ? Action.INSPECT : Action.BLOCK,
+                        note,
+                        conditions,
+                        source,
+                        isShadow == null ? RuleMode.ENFORCE : RuleMode.SHADOW)
                 : null;
     }
 

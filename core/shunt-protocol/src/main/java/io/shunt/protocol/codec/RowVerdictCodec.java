@@ -1,12 +1,12 @@
 package io.shunt.protocol.codec;
 
-import io.shunt.api.MatchDetail;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.MatchDetail;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
@@ -87,7 +87,8 @@ public final class RowVerdictCodec {
     private static int computeMaxSize(List<String> ruleIds) {
         int size = 0;
         for (int index = 0; index < ruleIds.size(); index++) {
-            size += MAX_FIELD_OVERHEAD_BYTES + MAX_UTF8_BYTES_PER_CHAR * ruleIds.get(index).length();
+            size += MAX_FIELD_OVERHEAD_BYTES
+                    + MAX_UTF8_BYTES_PER_CHAR * ruleIds.get(index).length();
         }
         return size;
     }

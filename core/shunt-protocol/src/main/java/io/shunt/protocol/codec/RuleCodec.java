@@ -1,10 +1,10 @@
 package io.shunt.protocol.codec;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.RuleRecord;
@@ -62,7 +62,8 @@ public final class RuleCodec {
         if (conditions.minScore() != null) {
             record.setMinScore(conditions.minScore());
         }
-        return record.setMatch(ConditionsRecord.NameMatch.valueOf(conditions.match().name()))
+        return record.setMatch(
+                        ConditionsRecord.NameMatch.valueOf(conditions.match().name()))
                 .build();
     }
 

@@ -1,13 +1,13 @@
 package io.shunt.protocol.codec;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +71,8 @@ class CanonicalRuleParserTest {
     /** The content hash of a stored version covers these bytes. */
     @Test
     void encodesNoFieldAtItsDefault() {
-        var rule = new Rule("a", Action.BLOCK, "", Conditions.builder().party("b").build());
+        var rule =
+                new Rule("a", Action.BLOCK, "", Conditions.builder().party("b").build());
 
         assertThat(encode(rule)).isEqualTo(toBytes(0x0A, 1, 'a', 0x10, 1, 0x22, 3, 0x0A, 1, 'b'));
     }

@@ -37,6 +37,9 @@ public final class AdmissionController {
     private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
     private double measuredShare = 1;
+    /** The share that this lane has used lately, with or without a backlog. */
+    private double usedShare;
+
     /** The highest recent {@link #measuredShare}. */
     private double peakShare;
     /** The time that a row takes of all the join workers together. One costly row can double their own reports. */
@@ -87,7 +90,8 @@ public final class AdmissionController {
         double rowCount = query.estimateUnreadRowCount();
         backlogRowCount += rowCount;
         // A queue that drains quickly needs no check.
-        boolean isRefused = predictDrainNanos(backlogRowCount) > 2 * config.getStepNanos(query.getTimeoutNanos())
+        boolean isRefused = !model.getJoinPool().isGrowing()
+                && predictDrainNanos(backlogRowCount) > 2 * config.getStepNanos(query.getTimeoutNanos())
                 && ((queries.size() > MAX_SORTED_QUERY_COUNT && isSmall(rowCount))
                         ? isVictimInSnapshot(query, nowNanos)
                         : selectVictims(query, nowNanos).contains(query));
@@ -163,11 +167,12 @@ public final class AdmissionController {
     public void review(long nowNanos) {
         double retainedShare = Math.exp((sampledAtNanos - nowNanos) / (4.0 * config.memoryNanos));
         recentQueryCount *= retainedShare;
-        recentShedCount *= retainedShare;
+        // An overload is over once its backlog has gone.
+        recentShedCount *= hasBacklog ? retainedShare : retainedShare * retainedShare;
         snapshot = null;
         sampleThroughput(nowNanos);
         peakShare = Math.max(measuredShare, peakShare * retainedShare);
-        if (hasBacklog) {
+        if (hasBacklog && !model.getJoinPool().isGrowing()) {
             List<Candidate> victims = selectVictims(null, nowNanos);
             String reason = victims.isEmpty() ? "" : describeBacklog();
             recentShedCount += victims.size();
@@ -180,16 +185,22 @@ public final class AdmissionController {
         // An idle coordinator takes no samples, so the interval may have begun long before these rows arrived.
         boolean hadBacklog = hasBacklog;
         backlogRowCount = (double) countUnfinishedRows();
-        hasBacklog = backlogRowCount * getRowNanos() > 2 * model.getWorkerShare() * config.maxBatchNanos;
+        hasBacklog = backlogRowCount * getRowNanos() > 2 * predictAvailableShare() * config.maxBatchNanos;
         double elapsedNanos = (double) Math.max(1, nowNanos - sampledAtNanos);
         // A long interval is a pause of this coordinator, which says nothing about its workers.
         boolean wasSaturated = hadBacklog && hasBacklog && elapsedNanos < config.memoryNanos / 2.0;
-        double sample = wasSaturated ? getRowNanos() * finishedRowCount / elapsedNanos : model.getWorkerShare();
+        double sample = wasSaturated ? getRowNanos() * finishedRowCount / elapsedNanos : predictAvailableShare();
         double weight = elapsedNanos / (elapsedNanos + config.memoryNanos);
+        usedShare += (getRowNanos() * finishedRowCount / elapsedNanos - usedShare) * weight;
         measuredShare += (sample - measuredShare) * weight;
         meanRowNanos = getRowNanos() + (model.predictBottleneckRowNanos() - getRowNanos()) * weight;
         finishedRowCount = 0;
         sampledAtNanos = nowNanos;
+    }
+
+    /** Returns the share that a new backlog can expect: what other lanes and coordinators leave, and at least the fair one. */
+    private double predictAvailableShare() {
+        return Math.clamp(1 - model.getJoinPool().getUtilization() + usedShare, model.getWorkerShare(), 1);
     }
 
     /** The algorithm of Moore and Hodgson: whenever a query would be late, drop the largest that is due no later. */
@@ -240,12 +251,22 @@ public final class AdmissionController {
     /** Returns the drain time of the rows that can finish within {@code horizonNanos}. A drop in throughput soon ends. */
     private double computeCapacityNanos(long horizonNanos, double share) {
         long distantNanos = Math.max(0, horizonNanos - 2 * config.memoryNanos);
-        return horizonNanos + distantNanos * Math.max(0, model.getWorkerShare() / share - 1);
+        return horizonNanos + distantNanos * Math.max(0, predictAvailableShare() / share - 1);
     }
 
     /** Predicts the time in which this lane finishes {@code rowCount} rows. */
     public double predictDrainNanos(double rowCount) {
         return rowCount * getRowNanos() / getShare();
+    }
+
+    /** Predicts the time in which the pool finishes the rows of the last review, from the workers' latest speeds. */
+    public double predictBacklogNanos() {
+        return backlogRowCount * model.predictBottleneckRowNanos() / getShare();
+    }
+
+    /** Notes that borrowing has multiplied the pool's capacity by {@code factor}. */
+    public void scaleCapacity(double factor) {
+        meanRowNanos /= factor;
     }
 
     private double getShare() {

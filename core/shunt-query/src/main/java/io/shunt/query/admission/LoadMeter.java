@@ -27,6 +27,7 @@ public final class LoadMeter {
     private long sampledBusyNanos;
     private double busyShare;
     private double stallShare;
+    private double ownLoad;
     private double peakLoad;
     private double externalLoad;
 
@@ -62,19 +63,28 @@ public final class LoadMeter {
         externalLoad = Math.min(MAX_LOAD, load);
     }
 
+    /** Returns the load that callers see. It includes trouble outside the loop, and remembers a peak. */
     public double getLoad(long nowNanos) {
+        sampleLoad(nowNanos);
+        return Math.max(peakLoad, externalLoad);
+    }
+
+    /** Returns the present load of the event loop itself. */
+    public double getOwnLoad(long nowNanos) {
+        sampleLoad(nowNanos);
+        return ownLoad;
+    }
+
+    private void sampleLoad(long nowNanos) {
         double elapsedNanos = (double) (nowNanos - sampledAtNanos);
         if (elapsedNanos >= MILLISECONDS.toNanos(1)) {
             double retainedShare = memoryNanos / (memoryNanos + elapsedNanos);
             busyShare = retainedShare * (busyShare + (loop.getBusyNanos() - sampledBusyNanos) / memoryNanos);
             stallShare *= retainedShare;
-            peakLoad = Math.clamp(
-                    Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE),
-                    peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS),
-                    MAX_LOAD);
+            ownLoad = Math.min(MAX_LOAD, Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE));
+            peakLoad = Math.max(ownLoad, peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS));
             sampledAtNanos = nowNanos;
             sampledBusyNanos = loop.getBusyNanos();
         }
-        return Math.max(peakLoad, externalLoad);
     }
 }

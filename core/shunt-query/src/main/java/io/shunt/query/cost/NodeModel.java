@@ -30,6 +30,8 @@ public final class NodeModel {
     /** The newest rule version that the coordinator had used when {@link #load} arrived. */
     private long knownRuleVersion;
 
+    private long reportedAtNanos;
+
     private double roundTripNanos = MILLISECONDS.toNanos(1);
     private long faultyScorerDigest;
     private long scorerFaultEndNanos;
@@ -68,10 +70,15 @@ public final class NodeModel {
         return load;
     }
 
+    public long getReportedAtNanos() {
+        return reportedAtNanos;
+    }
+
     /** Records a reply, which ends any suspicion. */
     public void recordLoad(WorkerLoad newLoad, long newestRuleVersion, long nowNanos) {
         suspect = false;
         load = newLoad;
+        reportedAtNanos = nowNanos;
         knownRuleVersion = newestRuleVersion;
         updateFailure(nowNanos);
     }

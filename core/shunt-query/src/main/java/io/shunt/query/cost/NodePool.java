@@ -1,14 +1,21 @@
 package io.shunt.query.cost;
 
 import io.shunt.protocol.wire.WorkerLoad;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** The intake or the join workers that a coordinator uses, and what is typical of them. */
 public final class NodePool {
+    /** The shard's own workers, and then the borrowed ones. */
     private List<NodeModel> shardNodes = List.of();
+
+    private List<NodeModel> otherNodes = List.of();
+    private int borrowedCount;
+    private boolean isGrowing;
     private List<NodeModel> allNodes = List.of();
     private List<NodeModel> nodes = List.of();
     private double scoreSpeed = 1;
@@ -22,10 +29,49 @@ public final class NodePool {
     private boolean isDrainIgnored;
 
     public void setNodes(List<NodeModel> newShardNodes, List<NodeModel> newAllNodes) {
-        shardNodes = newShardNodes;
+        List<NodeModel> borrowedNodes = shardNodes.subList(shardNodes.size() - borrowedCount, shardNodes.size());
+        shardNodes = new ArrayList<>(newShardNodes);
+        otherNodes = new ArrayList<>(newAllNodes);
+        otherNodes.removeAll(Set.copyOf(newShardNodes));
+        borrowedCount = 0;
+        borrowedNodes.forEach(this::borrowNode);
         allNodes = newAllNodes;
         allNodes.forEach(node -> node.setDrainIgnored(isDrainIgnored));
         refresh();
+    }
+
+    /** Returns the workers of other shards that are not borrowed. */
+    public List<NodeModel> getOtherNodes() {
+        return otherNodes;
+    }
+
+    /** Adds one of the {@linkplain #getOtherNodes other workers} to the shard, and ignores any other node. */
+    public void borrowNode(NodeModel node) {
+        if (otherNodes.remove(node)) {
+            shardNodes.add(node);
+            borrowedCount++;
+        }
+    }
+
+    /** Removes the last borrowed worker, if there is one. */
+    public void returnNode() {
+        if (borrowedCount > 0) {
+            otherNodes.add(shardNodes.removeLast());
+            borrowedCount--;
+        }
+    }
+
+    public int getBorrowedCount() {
+        return borrowedCount;
+    }
+
+    /** Returns whether more workers are about to be borrowed, so that the pool's capacity is no reason to shed a query. */
+    public boolean isGrowing() {
+        return isGrowing;
+    }
+
+    public void setGrowing(boolean isNowGrowing) {
+        isGrowing = isNowGrowing;
     }
 
     void setDrainIgnored(boolean isIgnored) {
@@ -99,7 +145,7 @@ public final class NodePool {
         return count;
     }
 
-    /** Returns the workers of this coordinator's shard, or all workers while most of those are unusable. */
+    /** Returns the workers of this coordinator's shard and those that it has borrowed, or all workers while most of those are unusable. */
     public List<NodeModel> getNodes() {
         return nodes;
     }

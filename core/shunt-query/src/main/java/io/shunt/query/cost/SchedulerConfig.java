@@ -36,10 +36,8 @@ public final class SchedulerConfig {
     /** A lane is assumed to get this share of the workers at least, which is also what workers reserve for sweeps. */
     public final double minLaneShare;
 
-    /** A coordinator reads this many replica groups for each sweep within a few milliseconds. */
-    public final int groupsPerShard;
-    /** A coordinator keeps this many join workers busy with a fraction of a core. */
-    public final int joinWorkersPerShard;
+    /** A shard has at least this many workers of each kind, so that a slow rack leaves it most of them. */
+    public final int workersPerShard;
     /** More shards on a worker even out more skew, but move the queue from the coordinators back to the worker. */
     public final int shardsPerWorker;
 
@@ -63,8 +61,8 @@ public final class SchedulerConfig {
         silenceNanos = tuning.takeNanos("silence_ms", 10, 0);
         duplicateBudget = tuning.takeNumber("duplicate_budget", 0.01, 0);
         minLaneShare = tuning.takeNumber("min_lane_share", 0.125, 0.001);
-        groupsPerShard = tuning.takeCount("groups_per_shard", 8);
-        joinWorkersPerShard = tuning.takeCount("join_workers_per_shard", 24);
+
+        workersPerShard = tuning.takeCount("workers_per_shard", 24);
         shardsPerWorker = tuning.takeCount("shards_per_worker", 3);
         maxPageReadCount = tuning.takeCount("max_page_reads", 4);
         maxUnfinishedRowCount = tuning.takeCount("max_unfinished_rows", 8_192);

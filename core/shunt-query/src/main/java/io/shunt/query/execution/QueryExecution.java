@@ -246,7 +246,8 @@ public abstract class QueryExecution implements EndedQuery {
             summary.setTrace(buildTrace());
         }
         stopResponding();
-        sender = new ResultSender(request, tracker.getLoop(), summary, tracker.addDetails(aggregation, snapshot, request), this);
+        sender = new ResultSender(
+                request, tracker.getLoop(), summary, tracker.addDetails(aggregation, snapshot, request), this);
         sender.sendPages();
     }
 

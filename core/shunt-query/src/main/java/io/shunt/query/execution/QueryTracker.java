@@ -1,8 +1,5 @@
 package io.shunt.query.execution;
 
-import io.shunt.query.execution.result.ExplainerCache;
-import io.shunt.query.execution.result.DetailedAggregation;
-import io.shunt.query.plan.Snapshot;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.RowVerdictCodec;
@@ -18,12 +15,15 @@ import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.result.Aggregation;
 import io.shunt.query.execution.result.DecisionRecorder;
+import io.shunt.query.execution.result.DetailedAggregation;
+import io.shunt.query.execution.result.ExplainerCache;
 import io.shunt.query.execution.result.RefusalSender;
 import io.shunt.query.execution.result.RowAggregation;
 import io.shunt.query.execution.sweep.PartTask;
 import io.shunt.query.execution.task.SchedulerMetrics;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
+import io.shunt.query.plan.Snapshot;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

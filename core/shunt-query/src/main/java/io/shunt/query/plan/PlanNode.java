@@ -27,7 +27,7 @@ public sealed interface PlanNode {
 
     /** The results of the parts of a sweep, which the coordinators of their shards compute. */
     record Exchange(List<Part> parts) implements PlanNode {
-        public record Part(int shardIndex, List<String> stations) {}
+        public record Part(String homeId, List<String> stations) {}
     }
 
     /** Counts the verdicts and lists the rows of the result. */

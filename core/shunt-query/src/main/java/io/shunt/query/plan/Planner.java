@@ -7,10 +7,13 @@ import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** Builds the plan of each kind of query. Nodes are chosen later, as rows become ready. */
 public final class Planner {
@@ -20,20 +23,22 @@ public final class Planner {
         return new Plan(new PlanNode.Aggregate(addStages(new PlanNode.Values(), snapshot), true, false), snapshot);
     }
 
-    /** Divides a sweep into one part for each shard that holds some of its stations. */
-    public static Plan planSweep(SweepQuery query, Snapshot snapshot, ShardLayout layout) {
+    /** Divides a sweep into one part for each home of some of its stations. */
+    public static Plan planSweep(
+            SweepQuery query, Snapshot snapshot, Topology topology, UnaryOperator<String> getHomeIdOfStation) {
         long sinceVersion = query.getRecall().getSinceVersion();
         if (query.hasRecall() && (sinceVersion < 1 || sinceVersion > snapshot.ruleVersion())) {
             throw ShuntException.invalidArgument(
                     "since_version=%d, expected 1 to %d".formatted(sinceVersion, snapshot.ruleVersion()));
         }
-        SortedMap<Integer, List<String>> stationsByShard = new TreeMap<>();
-        groupStations(query, layout.getTopology())
-                .forEach((groupId, stations) -> stationsByShard
-                        .computeIfAbsent(layout.getShardOfGroup(groupId), _ -> new ArrayList<>())
-                        .addAll(stations));
+        Map<String, List<String>> stationsByHomeId = new LinkedHashMap<>();
+        for (List<String> stations : groupStations(query, topology).values()) {
+            stations.forEach(station -> stationsByHomeId
+                    .computeIfAbsent(getHomeIdOfStation.apply(station), _ -> new ArrayList<>())
+                    .add(station));
+        }
         List<PlanNode.Exchange.Part> parts = new ArrayList<>();
-        stationsByShard.forEach((shardIndex, stations) -> parts.add(new PlanNode.Exchange.Part(shardIndex, stations)));
+        stationsByHomeId.forEach((homeId, stations) -> parts.add(new PlanNode.Exchange.Part(homeId, stations)));
         return aggregate(new PlanNode.Exchange(parts), query, snapshot);
     }
 

@@ -37,7 +37,7 @@ class PlanValidatorTest {
     }
 
     static List<Named<PlanNode>> listInvalidTrees() {
-        var part = new Exchange.Part(0, List.of("a0"));
+        var part = new Exchange.Part("home-0", List.of("a0"));
         return List.of(
                 named("no join", SCORED),
                 named("two joins", addJoin(addJoin(SCORED))),
@@ -51,7 +51,9 @@ class PlanValidatorTest {
                 named(
                         "filter of a screen",
                         addJoin(addScore(addScore(new Filter(VALUES, ConditionsRecord.getDefaultInstance()), 0), 1))),
-                named("overlapping parts", new Exchange(List.of(part, new Exchange.Part(1, List.of("a1", "a0"))))),
+                named(
+                        "overlapping parts",
+                        new Exchange(List.of(part, new Exchange.Part("home-1", List.of("a1", "a0"))))),
                 named("scorer after an exchange", addScore(new Exchange(List.of(part)), 0)),
                 named("two aggregates", new Aggregate(addJoin(SCORED), true, false)));
     }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 
 class PlannerTest {
     private final Topology topology = createTopology(4, 1, 2);
-    private final ShardLayout layout = new ShardLayout(topology, 2, 100, 1);
 
     @Test
     void givesEachScorerAStageThatCanRunByItself() {
@@ -52,17 +51,17 @@ class PlannerTest {
     }
 
     @Test
-    void coversEachStationInThePartOfItsShard() {
+    void coversEachStationInThePartOfItsHome() {
         assertThat(planParts(SweepQuery.newBuilder().setAllStations(true)))
                 .containsExactly(
-                        new Exchange.Part(0, List.of("a0", "b0", "a2", "b2")),
-                        new Exchange.Part(1, List.of("a1", "b1", "a3", "b3")));
+                        new Exchange.Part("home-0", List.of("a0", "b0", "a2", "b2")),
+                        new Exchange.Part("home-1", List.of("a1", "b1", "a3", "b3")));
     }
 
     @Test
-    void plansARepeatedStationOnceAndNoPartForAnUnselectedShard() {
+    void plansARepeatedStationOnceAndNoPartForAnUnselectedHome() {
         assertThat(planParts(SweepQuery.newBuilder().addAllStations(List.of("a3", "b1", "a3"))))
-                .containsExactly(new Exchange.Part(1, List.of("b1", "a3")));
+                .containsExactly(new Exchange.Part("home-1", List.of("b1", "a3")));
     }
 
     @Test
@@ -93,6 +92,13 @@ class PlannerTest {
     }
 
     private List<Exchange.Part> planParts(SweepQuery.Builder query) {
-        return ((Exchange) Planner.planSweep(query.build(), SNAPSHOT, layout).getLeaf()).parts();
+        return ((Exchange) Planner.planSweep(
+                                query.build(),
+                                SNAPSHOT,
+                                topology,
+                                station ->
+                                        "home-" + topology.requireGroup(station).getId() % 2)
+                        .getLeaf())
+                .parts();
     }
 }

@@ -1,10 +1,10 @@
 package io.shunt.rules.format;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.NameMatch;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.api.ShuntException;
 import io.shunt.rules.RuleField;
 import java.util.List;
@@ -69,7 +69,9 @@ public final class RuleBuilder {
     }
 
     Conditions buildConditions() {
-        return conditions.match(RuleField.MATCH.parseConstant(match, NameMatch.values())).build();
+        return conditions
+                .match(RuleField.MATCH.parseConstant(match, NameMatch.values()))
+                .build();
     }
 
     public Rule build() {

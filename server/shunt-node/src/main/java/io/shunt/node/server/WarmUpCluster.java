@@ -83,8 +83,8 @@ public final class WarmUpCluster implements AutoCloseable {
     public Endpoint start(ClusterConfig realConfig) throws IOException {
         var placeholderPort = new AtomicInteger();
         Map<String, String> tuning = new HashMap<>(realConfig.tuning());
-        // Two shards make coordinators exchange parts, and short batches keep the rounds short.
-        tuning.putAll(Map.of("groups_per_shard", "1", "batch_ms", "2"));
+        // Short batches keep the rounds short.
+        tuning.put("batch_ms", "2");
         int groupCount = role == NodeRole.COORDINATOR ? 2 : 1;
         ClusterConfig layout = new ClusterSpec()
                 .setNodeCounts(4 * groupCount, 1, 1, groupCount, 1)

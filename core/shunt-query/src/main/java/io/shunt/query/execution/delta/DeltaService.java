@@ -1,8 +1,5 @@
 package io.shunt.query.execution.delta;
 
-import java.util.Collection;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -22,9 +19,12 @@ import io.shunt.query.execution.QueryExecution;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

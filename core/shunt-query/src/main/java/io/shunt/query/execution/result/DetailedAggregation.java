@@ -51,8 +51,7 @@ public final class DetailedAggregation implements Aggregation {
 
     private record ListedRow(ByteString payload, RuleMatcher.Match match) {}
 
-    public DetailedAggregation(
-            RowAggregation rows, ExplainerCache cache, Snapshot snapshot, ClientRequest request) {
+    public DetailedAggregation(RowAggregation rows, ExplainerCache cache, Snapshot snapshot, ClientRequest request) {
         this.rows = rows;
         this.deltas = rows.getDeltaService();
         this.snapshot = snapshot;
@@ -75,7 +74,9 @@ public final class DetailedAggregation implements Aggregation {
         List<ByteString> page = rows.takePage(sender.getSummary());
         Set<String> ruleIds = new LinkedHashSet<>();
         for (ListedRow row : listedRows) {
-            ruleIds.addAll(row.match().ruleIds().subList(0, Math.min(row.match().ruleIds().size(), Limits.MAX_DETAILED_RULE_COUNT + 1)));
+            ruleIds.addAll(row.match()
+                    .ruleIds()
+                    .subList(0, Math.min(row.match().ruleIds().size(), Limits.MAX_DETAILED_RULE_COUNT + 1)));
             if (ruleIds.size() > Limits.MAX_DETAILED_RULE_COUNT) {
                 sender.fail(Failures.create(
                         ErrorCode.LIMIT_EXCEEDED,
@@ -134,7 +135,8 @@ public final class DetailedAggregation implements Aggregation {
                 MatchingVersion.fromNumber(snapshot.matchingVersion()));
     }
 
-    private void explainPage(List<ByteString> page, Map<String, MatchExplainer> explainerByRuleId, ResultSender sender) {
+    private void explainPage(
+            List<ByteString> page, Map<String, MatchExplainer> explainerByRuleId, ResultSender sender) {
         deltas.runInBackground(
                 () -> addDetails(page, explainerByRuleId),
                 detailedPage -> {

@@ -1,6 +1,5 @@
 package io.shunt.query.execution.result;
 
-import io.shunt.protocol.codec.MatchCodec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.rules.DeltaIndex;

@@ -1,11 +1,11 @@
 package io.shunt.query.execution.result;
 
-import io.shunt.protocol.codec.MatchCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.rules.DeltaIndex;
 import java.io.IOException;
@@ -55,9 +55,12 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
                         textBytes += length;
                     }
                     case TaskOutput.Match.BLOCKED_FIELD_NUMBER -> otherFields.setBlocked(input.readBool());
-                    case TaskOutput.Match.BLOCKING_RULE_COUNT_FIELD_NUMBER -> otherFields.setBlockingRuleCount(input.readUInt32());
-                    case TaskOutput.Match.SHADOW_RULE_IDS_FIELD_NUMBER -> otherFields.addShadowRuleIds(input.readString());
-                    case TaskOutput.Match.IS_SHADOW_TRUNCATED_FIELD_NUMBER -> otherFields.setIsShadowTruncated(input.readBool());
+                    case TaskOutput.Match.BLOCKING_RULE_COUNT_FIELD_NUMBER ->
+                        otherFields.setBlockingRuleCount(input.readUInt32());
+                    case TaskOutput.Match.SHADOW_RULE_IDS_FIELD_NUMBER ->
+                        otherFields.addShadowRuleIds(input.readString());
+                    case TaskOutput.Match.IS_SHADOW_TRUNCATED_FIELD_NUMBER ->
+                        otherFields.setIsShadowTruncated(input.readBool());
                     default -> input.skipField(tag);
                 }
             }
@@ -65,15 +68,16 @@ public final class PackedRuleIds extends AbstractList<String> implements RandomA
             throw new UncheckedIOException(e);
         }
         var ruleIds = new PackedRuleIds(encoding, offsets, offsetCount / 2, textBytes);
-        return new DeltaIndex.CountedMatch(
-                MatchCodec.decode(otherFields, ruleIds), otherFields.getBlockingRuleCount());
+        return new DeltaIndex.CountedMatch(MatchCodec.decode(otherFields, ruleIds), otherFields.getBlockingRuleCount());
     }
 
     /** Returns an equal of {@code match} that the event loop can retain in constant time. */
     public static DeltaIndex.CountedMatch packIfLarge(DeltaIndex.CountedMatch match) {
         return !isLarge(match.match())
                 ? match
-                : wrapMatch(MatchCodec.encode(match.match(), match.blockingRuleCount()).toByteArray()).withDemand(match.demand());
+                : wrapMatch(MatchCodec.encode(match.match(), match.blockingRuleCount())
+                                .toByteArray())
+                        .withDemand(match.demand());
     }
 
     static boolean isLarge(RuleMatcher.Match match) {

@@ -1,6 +1,5 @@
 package io.shunt.query.execution.result;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

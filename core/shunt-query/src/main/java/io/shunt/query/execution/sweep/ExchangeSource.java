@@ -60,7 +60,7 @@ final class ExchangeSource {
     }
 
     private NodeModel selectCoordinator(long nowNanos) {
-        return router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), tasks, nowNanos);
+        return router.selectCoordinator(part, tasks, nowNanos);
     }
 
     private void startTask(NodeModel node, long nowNanos) {
@@ -109,7 +109,7 @@ final class ExchangeSource {
             if (task.getElapsedNanos(nowNanos) < slackNanos) {
                 return;
             }
-            node = router.selectCoordinator(part.shardIndex(), sweep.getQueryId(), List.of(task), nowNanos);
+            node = router.selectCoordinator(part, List.of(task), nowNanos);
         }
         if (node.isUsable() && !task.runsOnMachineOf(node)) {
             movePart(task, node, peerName, nowNanos);

@@ -48,7 +48,7 @@ public final class PartRegistry {
     }
 
     Topology getTopology() {
-        return router.getLayout().getTopology();
+        return router.getTopology();
     }
 
     /** Returns for how long this coordinator has reached no read quorum of some group that {@code plan} reads, or 0. */

@@ -2,43 +2,33 @@ package io.shunt.query.execution.sweep;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.protocol.Assignment;
 import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.CoordinatorRouting.Penalty;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.query.assignment.AssignmentTracker;
 import io.shunt.query.cost.NodeModel;
-import io.shunt.query.execution.task.HealthMonitor;
 import io.shunt.query.execution.task.TaskTracker;
-import io.shunt.query.plan.ShardLayout;
+import io.shunt.query.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the coordinator that computes a part of a sweep. */
+/** Divides a sweep among the homes of its stations, and chooses the coordinator loop that computes each part. */
 public final class PartRouter {
-    /** Below 1, so that screens leave a busy coordinator before the queue of a shard divides. */
-    private static final double LOAD_WEIGHT = 0.85;
-
     private final TaskTracker tasks;
-    private @Nullable ShardLayout layout;
-    private List<List<NodeModel>> coordinatorsByShard = List.of();
+    private final AssignmentTracker assignments;
 
-    public PartRouter(TaskTracker tasks) {
+    public PartRouter(TaskTracker tasks, AssignmentTracker assignments) {
         this.tasks = tasks;
+        this.assignments = assignments;
     }
 
-    /** The {@link HealthMonitor} must have the same layout already. */
-    public void setLayout(ShardLayout newLayout) {
-        layout = newLayout;
-        coordinatorsByShard = IntStream.range(0, newLayout.getShardCount())
-                .mapToObj(shardIndex -> newLayout.listCoordinators(shardIndex).stream()
-                        .map(member -> requireNonNull(tasks.getHealth().findNode(member.getId())))
-                        .toList())
-                .toList();
-    }
-
-    public ShardLayout getLayout() {
-        return requireNonNull(layout, "the coordinator has no topology yet");
+    Topology getTopology() {
+        return assignments.getTopology();
     }
 
     TaskTracker getTaskTracker() {
@@ -51,29 +41,69 @@ public final class PartRouter {
         return node != null && node.getMember().getRole() == NodeRole.COORDINATOR && !node.isSuspect() ? node : null;
     }
 
-    /** The choice among loaded coordinators follows from {@code queryId}, so that every root of a call makes the same one. */
-    NodeModel selectCoordinator(int shardIndex, long queryId, List<PartTask> earlierTasks, long nowNanos) {
-        List<NodeModel> coordinators = coordinatorsByShard.get(shardIndex % coordinatorsByShard.size());
+    /**
+     * Returns the loop whose part has {@code station}. A home that has failed within {@code timeoutNanos} keeps its part, which
+     * a substitute computes. So the roots of one call divide it alike, although the second has seen the first fail.
+     */
+    String selectHomeId(String station, long timeoutNanos, long nowNanos) {
+        Assignment assignment = assignments.getAssignment();
+        ReplicaGroup group = getTopology().requireGroup(station);
+        List<Member> homes = assignment.listHomes(group.getId());
+        NodeModel home = getNode(
+                homes.get(homes.size() == 1 ? 0 : group.getStationsList().indexOf(station) % homes.size()));
+        boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos
+                || home.getMember().getDraining()
+                || home.getLoad().getDraining();
+        return (isLost ? selectNode(home, group, List.of(), nowNanos) : home).getId();
+    }
+
+    NodeModel selectCoordinator(PlanNode.Exchange.Part part, List<PartTask> earlierTasks, long nowNanos) {
+        NodeModel home = tasks.getHealth().findNode(part.homeId());
+        if (home != null && computePenalty(home, earlierTasks) == Penalty.NONE) {
+            return home;
+        }
+        return selectNode(home, getTopology().requireGroup(part.stations().getFirst()), earlierTasks, nowNanos);
+    }
+
+    private NodeModel selectNode(
+            @Nullable NodeModel home, ReplicaGroup group, List<PartTask> earlierTasks, long nowNanos) {
+        List<Member> loops = new ArrayList<>(assignments.getAssignment().listLoops(group.getId()));
+        if (home != null) {
+            loops.removeIf(member -> member.getId().equals(home.getId()));
+            loops.addFirst(home.getMember());
+        }
         int index = CoordinatorRouting.selectIndex(
-                coordinators, node -> estimateLoad(node, earlierTasks), new SplittableRandom(queryId).nextDouble());
-        NodeModel selected = coordinators.get(index);
-        // A substitute gets no parts, so its last report can be from a drain or a stall that is long over.
-        (selected.isUsable() ? coordinators.subList(0, index) : coordinators)
-                .forEach(node -> tasks.getHealth().refresh(node, nowNanos));
+                loops,
+                member -> computePenalty(getNode(member), earlierTasks),
+                member -> CoordinatorRouting.hasSpareCapacity(
+                        getNode(member).getLoad().getUtilization()));
+        NodeModel selected = getNode(loops.get(index));
+        // A loop that is skipped gets no parts, so its last report can be from a drain or a stall that is long over.
+        (selected.isUsable() ? loops.subList(0, index) : loops)
+                .forEach(member -> tasks.getHealth().refresh(getNode(member), nowNanos));
         return selected;
     }
 
-    private static double estimateLoad(NodeModel node, List<PartTask> earlierTasks) {
-        double load = LOAD_WEIGHT * node.getLoad().getUtilization();
-        if (!node.isUsable()) {
-            load += (node.isSuspect() ? Penalty.SILENT : Penalty.DRAINING).getLoad();
+    private NodeModel getNode(Member member) {
+        return requireNonNull(tasks.getHealth().findNode(member.getId()));
+    }
+
+    private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks) {
+        Penalty penalty = Penalty.NONE;
+        if (node.isSuspect()) {
+            penalty = Penalty.SILENT;
+        } else if (node.getLoad().getDraining() || node.getMember().getDraining()) {
+            penalty = Penalty.DRAINING;
+        } else if (!node.isUsable()) {
+            penalty = Penalty.STALLING;
         }
         for (PartTask task : earlierTasks) {
-            load += task.lackedReplicas && task.runsOnMachineOf(node) ? Penalty.FAILED.getLoad() : 0;
-            load += task.getNode().getMember().getRack() == node.getMember().getRack()
-                    ? Penalty.FAILED_RACK.getLoad() / earlierTasks.size()
-                    : 0;
+            if (task.lackedReplicas && task.runsOnMachineOf(node)) {
+                penalty = penalty.combine(Penalty.FAILED);
+            } else if (task.getNode().getMember().getRack() == node.getMember().getRack()) {
+                penalty = penalty.combine(Penalty.FAILED_RACK);
+            }
         }
-        return load;
+        return penalty;
     }
 }

@@ -38,11 +38,13 @@ import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.ScanFilter;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root of a sweep. It pins once, has each part computed by the coordinator of its shard, and merges results that all
+ * The root of a sweep. It pins once, has each part computed by the home of its stations, and merges results that all
  * have the same snapshot.
  */
 public final class SweepExecution extends QueryExecution {
@@ -58,6 +60,7 @@ public final class SweepExecution extends QueryExecution {
     private final DeltaService deltas;
     private final PlanHistory history;
     private final List<ExchangeSource> sources = new ArrayList<>();
+    private final Map<String, String> homeIdByStation = new HashMap<>();
     private final MemoryBudget.Reservation memory;
     private long reservedBytes;
     private @Nullable Plan plan;
@@ -121,7 +124,8 @@ public final class SweepExecution extends QueryExecution {
         List<String> previousCoordinators =
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
         List<ExchangeSource> previousSources = List.copyOf(sources);
-        plan = Planner.planSweep(query, Snapshot.of(pin), router.getLayout());
+        plan = Planner.planSweep(
+                query, Snapshot.of(pin), router.getTopology(), station -> selectHomeId(station, nowNanos));
         checkScorerChange(pin);
         List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
         sources.clear();
@@ -136,6 +140,12 @@ public final class SweepExecution extends QueryExecution {
             sendProgress(nowNanos);
         }
         onPartResult();
+    }
+
+    /** A rebase keeps the parts that are running, although their groups may have moved. */
+    private String selectHomeId(String station, long nowNanos) {
+        return homeIdByStation.computeIfAbsent(
+                station, _ -> router.selectHomeId(station, request.getTimeoutNanos(), nowNanos));
     }
 
     /** A recall scores with the active scorers only, so it would miss the scans whose verdicts other scorers decided. A preview compares no past verdicts. */
@@ -171,7 +181,7 @@ public final class SweepExecution extends QueryExecution {
                         .setScorerDigest(snapshot.scorerDigest())
                         .addAllScorerNames(snapshot.scorerNames())
                         .addAllOnDemandScorerIndexes(snapshot.onDemandScorers().indexes())
-                        .setTopologyEpoch(router.getLayout().getTopology().getEpoch())
+                        .setTopologyEpoch(router.getTopology().getEpoch())
                         .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
                         .setCallId(query.getCallId()))
                 .build();
@@ -235,7 +245,7 @@ public final class SweepExecution extends QueryExecution {
                     this,
                     plan.getSnapshot(),
                     router.getTaskTracker(),
-                    router.getLayout().getTopology(),
+                    router.getTopology(),
                     tracker.getLoop().random());
         }
         if (counter != null) {

@@ -2,6 +2,7 @@ package io.shunt.query.execution.task;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.protocol.Assignment;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -13,11 +14,11 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.assignment.ShardLayout;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.SchedulerConfig;
-import io.shunt.query.plan.ShardLayout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,8 +75,8 @@ public final class HealthMonitor {
                 (double) streamSuspectWorkers().count());
     }
 
-    public void setLayout(ShardLayout layout) {
-        Topology topology = layout.getTopology();
+    public void setTopology(Topology topology, Assignment assignment) {
+        var layout = new ShardLayout(assignment, context.nodeId(), config.workersPerShard, config.shardsPerWorker);
         model.setWorkerShare(layout.getWorkerShare());
         for (Link link : List.copyOf(linkById.values())) {
             if (topology.findMember(link.node.getId()) == null) {
@@ -104,13 +105,13 @@ public final class HealthMonitor {
         // Connecting now keeps the handshakes off the path of the first queries and of the first failover.
         setPoolNodes(model.getJoinPool(), joinWorkers, layout).forEach(this::connect);
         intakeWorkers.forEach(this::connect);
-        for (int shardIndex = 0; shardIndex < layout.getShardCount(); shardIndex++) {
-            layout.listCoordinators(shardIndex).stream().limit(2).forEach(this::connect);
-        }
+        assignment.getLoops().stream()
+                .limit(assignment.getDefaultHomeCount() + 2L)
+                .forEach(this::connect);
     }
 
     private List<Member> setPoolNodes(NodePool pool, List<Member> workers, ShardLayout layout) {
-        List<Member> shardWorkers = layout.selectWorkers(workers, context.nodeId(), config.joinWorkersPerShard);
+        List<Member> shardWorkers = layout.selectWorkers(workers);
         pool.setNodes(shuffleNodes(shardWorkers), shuffleNodes(workers));
         return shardWorkers;
     }

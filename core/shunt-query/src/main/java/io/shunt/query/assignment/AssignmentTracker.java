@@ -1,0 +1,203 @@
+package io.shunt.query.assignment;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.shunt.protocol.Assignment;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.GroupMove;
+import io.shunt.protocol.wire.GroupMoves;
+import io.shunt.protocol.wire.LoadPoll;
+import io.shunt.protocol.wire.LoadReport;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/**
+ * Holds one loop's copy of the {@link Assignment}, and keeps it equal to the others'. One loop, the <i>balancer</i>, polls
+ * the loads of all, and sends them the moves of its {@link GroupBalancer}. A loop becomes the balancer when none of a better
+ * rank has polled it lately. Two balancers at once cost only time.
+ */
+public final class AssignmentTracker {
+    private static final long MIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Bounds the balancer's packets in a large fleet. */
+    private static final long POLL_INTERVAL_NANOS_PER_LOOP = MILLISECONDS.toNanos(4);
+
+    /** Each rank waits this much longer for a poll, so that usually one loop takes over. */
+    private static final long RANK_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+    /** The low bits of a version are random, so that two balancers do not give different moves one version. */
+    private static final int VERSION_STEP = 1 << 16;
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final Supplier<LoadReport.Builder> measureLoad;
+    private final GroupBalancer balancer = new GroupBalancer();
+    private final LongAdder changeCount;
+    private final Map<Integer, Integer> requestCountByGroupId = new HashMap<>();
+    private final Map<Integer, Float> rateByGroupId = new HashMap<>();
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
+    private Assignment assignment = new Assignment(topology.getState());
+    private Map<String, Integer> rankByLoopId = Map.of();
+    private Cancellable timer = () -> {};
+    private long countedSinceNanos;
+    private long outlierUntilNanos;
+
+    /** {@code measureLoad} returns a report with this loop's load and availability. */
+    public AssignmentTracker(NodeContext context, Supplier<LoadReport.Builder> measureLoad) {
+        this.context = context;
+        this.measureLoad = measureLoad;
+        loop = context.loop();
+        changeCount = context.metrics().getCounter("assignment_changes_total");
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public Assignment getAssignment() {
+        return assignment;
+    }
+
+    /** Returns whether the balancer has lately found this loop far slower than its peers. */
+    public boolean isOutlier() {
+        return loop.nanoTime() < outlierUntilNanos;
+    }
+
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+        assignment = new Assignment(topology.getState()).withMoves(assignment.getMoves());
+        // The leading loops relay the pins, and the last ones may be spares.
+        Map<String, Integer> newRankByLoopId = new HashMap<>();
+        assignment.getLoops().reversed().forEach(member -> newRankByLoopId.put(member.getId(), newRankByLoopId.size()));
+        if (!newRankByLoopId.equals(rankByLoopId)) {
+            rankByLoopId = newRankByLoopId;
+            awaitPoll();
+        }
+    }
+
+    /** Attributes one screen, store or read to the group of {@code station}. It ignores an unknown station. */
+    public void recordRequest(String station) {
+        ReplicaGroup group = topology.findGroup(station);
+        if (group != null) {
+            requestCountByGroupId.merge(group.getId(), 1, Integer::sum);
+        }
+    }
+
+    /** Handles a node's message. Returns false unless it is a poll or a report. */
+    public boolean tryHandle(Peer sender, ExecutionMessage message) {
+        if (message.hasLoadPoll()) {
+            answerPoll(sender, message.getLoadPoll());
+        } else if (message.hasLoadReport()) {
+            recordReport(message.getLoadReport());
+        }
+        return message.hasLoadPoll() || message.hasLoadReport();
+    }
+
+    private void answerPoll(Peer sender, LoadPoll poll) {
+        adoptMoves(poll.getMoves());
+        recordOutlier(poll.getIsOutlier());
+        if (poll.getRank() < rankByLoopId.getOrDefault(context.nodeId(), 0)) {
+            awaitPoll();
+        }
+        LoadReport.Builder report = createReport();
+        if (assignment.getMoves().getVersion() > poll.getMoves().getVersion()) {
+            report.setMoves(assignment.getMoves());
+        }
+        sendMessage(sender, ExecutionMessage.newBuilder().setLoadReport(report));
+    }
+
+    private void recordOutlier(boolean isOutlier) {
+        outlierUntilNanos = isOutlier ? loop.nanoTime() + 4 * getPollIntervalNanos() : 0;
+    }
+
+    private void adoptMoves(GroupMoves moves) {
+        if (moves.getVersion() > assignment.getMoves().getVersion()) {
+            assignment = assignment.withMoves(moves);
+        }
+    }
+
+    private LoadReport.Builder createReport() {
+        long elapsedNanos = loop.nanoTime() - countedSinceNanos;
+        // Polls that follow each other closely would measure noise.
+        if (elapsedNanos >= MIN_POLL_INTERVAL_NANOS / 2) {
+            countedSinceNanos = loop.nanoTime();
+            rateByGroupId.clear();
+            requestCountByGroupId.forEach((groupId, count) -> rateByGroupId.put(groupId, count * 1e9f / elapsedNanos));
+            requestCountByGroupId.clear();
+        }
+        return measureLoad.get().setLoopId(context.nodeId()).putAllRequestRateByGroup(rateByGroupId);
+    }
+
+    private void recordReport(LoadReport report) {
+        adoptMoves(report.getMoves());
+        Member member = topology.findMember(report.getLoopId());
+        if (member != null) {
+            balancer.recordReport(member, report, loop.nanoTime());
+        }
+    }
+
+    private long getPollIntervalNanos() {
+        return Math.max(MIN_POLL_INTERVAL_NANOS, POLL_INTERVAL_NANOS_PER_LOOP * rankByLoopId.size());
+    }
+
+    private void awaitPoll() {
+        timer.cancel();
+        Integer rank = rankByLoopId.get(context.nodeId());
+        if (rank != null && rankByLoopId.size() > 1) {
+            timer = loop.schedule(3 * getPollIntervalNanos() / 2 + rank * RANK_DELAY_NANOS, this::pollLoops);
+        }
+    }
+
+    private void pollLoops() {
+        long nowNanos = loop.nanoTime();
+        for (Member member : assignment.getLoops()) {
+            boolean isOutlier = balancer.isOutlier(member.getId(), nowNanos);
+            if (member.getId().equals(context.nodeId())) {
+                recordOutlier(isOutlier);
+                recordReport(createReport().build());
+            } else {
+                LoadPoll.Builder poll = LoadPoll.newBuilder()
+                        .setRank(rankByLoopId.getOrDefault(context.nodeId(), 0))
+                        .setMoves(assignment.getMoves())
+                        .setIsOutlier(isOutlier);
+                sendMessage(
+                        context.network().getPeer(member.getId()),
+                        ExecutionMessage.newBuilder().setLoadPoll(poll));
+            }
+        }
+        timer = loop.schedule(getPollIntervalNanos() / 2, this::balanceGroups);
+    }
+
+    private void balanceGroups() {
+        long nowNanos = loop.nanoTime();
+        List<GroupMove> moves = balancer.planMoves(assignment, nowNanos - 2 * getPollIntervalNanos(), nowNanos);
+        if (moves.equals(assignment.getMoves().getMovesList())) {
+            timer = loop.schedule(getPollIntervalNanos() / 2, this::pollLoops);
+            return;
+        }
+        changeCount.increment();
+        long version = (assignment.getMoves().getVersion() / VERSION_STEP + 1) * VERSION_STEP
+                + loop.random().nextInt(VERSION_STEP);
+        adoptMoves(
+                GroupMoves.newBuilder().setVersion(version).addAllMoves(moves).build());
+        pollLoops();
+    }
+
+    private static void sendMessage(Peer peer, ExecutionMessage.Builder message) {
+        if (peer.isWritable()) {
+            peer.send(Envelope.newBuilder().setExecution(message).build());
+        }
+    }
+}
