@@ -38,3 +38,12 @@ the third replica won 380 ms after the start; the cause was not established.
 A coordinator then still waited 200 ms for the stopped leader's silence before it tried another replica, and so did every read of the rules until
 the next write. It now leaves a replica that has not accepted the request after 20 ms, and remembers that. A replica that has accepted it keeps the
 200 ms, because a large read would otherwise spread to every replica that it slows down.
+
+## Upgrades
+
+`cluster upgrade` is the same loop with a goal: every node runs the build of the command itself. A progress file was considered and not built,
+because the nodes' builds already say what is left, and a file would tie a resumed run to one machine. A rollback is then the
+previous archive's command, which can refuse at once if the upgrade is finalized. The first node would otherwise stop and fail to rejoin.
+
+The guard on the miss rate compares each batch with the time before the command, and not with the previous batch, or a slow rise would pass.
+Screens and sweeps are judged apart, since screens outnumber sweeps by about a hundred to one. Its thresholds are reasoned, not tuned: a false stop costs one repeated command.

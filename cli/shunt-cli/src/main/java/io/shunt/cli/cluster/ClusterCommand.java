@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
 /** {@code shunt cluster}. */
 @Command(
         name = "cluster",
-        subcommands = {RestartCommand.class, SetCommand.class, RebalanceCommand.class},
+        subcommands = {RestartCommand.class, UpgradeCommand.class, SetCommand.class, RebalanceCommand.class},
         description = "Runs a cluster on this machine, or prepares, configures and restarts a production cluster.")
 public final class ClusterCommand {
     static final Duration READY_TIMEOUT = Duration.ofMinutes(10);

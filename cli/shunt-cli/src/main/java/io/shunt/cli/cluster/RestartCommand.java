@@ -1,246 +1,29 @@
 package io.shunt.cli.cluster;
 
-import io.shunt.cli.ConnectionOptions;
-import io.shunt.cli.query.StatusCommand;
-import io.shunt.client.ShuntClient;
-import io.shunt.client.WireClient;
-import io.shunt.protocol.wire.CatalogRequest;
-import io.shunt.protocol.wire.FleetStatus;
-import io.shunt.protocol.wire.NodeStatus;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code shunt cluster restart}. */
 @Command(
         name = "restart",
         description = {
             "Restarts the nodes of a running cluster in batches that keep every quorum, one rack at a time.",
-            "It drains each batch, restarts it, and waits until it is ready. It stops at the first failure."
+            "It drains each batch, restarts it, and waits until it is ready. It stops at the first failure, or if the miss rate rises."
         })
 final class RestartCommand implements Callable<Integer> {
-    private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(15);
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-
-    /** One bad row can interrupt a worker's scoring for a moment. */
-    private static final int MAX_SCORING_POLL_COUNT = 5;
-
-    @Parameters(paramLabel = "NODE", description = "Default: every reachable node.")
-    private List<String> nodeIds = List.of();
-
-    @Option(
-            names = "--command",
-            paramLabel = "COMMAND",
-            description = "A shell command that restarts the node $SHUNT_NODE on $SHUNT_HOST. Required without --dir.")
-    private @Nullable String shellCommand;
-
-    @Option(names = "--dry-run", description = "Prints which nodes may restart together, and changes nothing.")
-    private boolean isDryRun;
-
-    @Option(
-            names = "--skip-build",
-            paramLabel = "BUILD",
-            description = "Skips the nodes that run this build, which resumes an upgrade.")
+    @Option(names = "--skip-build", paramLabel = "BUILD", description = "Skips the nodes that run this build.")
     private @Nullable String skippedBuild;
 
-    @Option(
-            names = "--max-unavailable",
-            paramLabel = "PERCENT",
-            description =
-                    "Of the coordinators, of the intake nodes, and of the rule and mixed workers. Default: ${DEFAULT-VALUE}.")
-    private int maxUnavailablePercent = 25;
-
-    @Option(
-            names = "--pause",
-            paramLabel = "SECONDS",
-            description = "How long a batch takes work before the next one is drained. Default: ${DEFAULT-VALUE}.")
-    private int pauseSeconds = 5;
-
-    @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
-            description = "How long a batch may take to be ready. Default: ${DEFAULT-VALUE}.")
-    private int timeoutSeconds = 600;
-
-    @Option(names = "--allow-outage", description = "Also restarts nodes without which the cluster cannot serve.")
-    private boolean allowsOutage;
-
     @Mixin
-    private ConnectionOptions connection;
-
-    @Spec
-    private CommandSpec spec;
+    private RollingRestart restart;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (maxUnavailablePercent < 0 || maxUnavailablePercent > 100 || pauseSeconds < 0 || timeoutSeconds < 1) {
-            throw new ParameterException(
-                    spec.commandLine(),
-                    "expected --max-unavailable from 0 to 100, --pause of at least 0 and --timeout of at least 1");
-        }
-        try (ShuntClient client = connection.createClient()) {
-            FleetStatus status = readCurrentStatus(client);
-            Set<String> selectedIds = selectNodes(status);
-            RestartPlanner planner = createPlanner(client, status);
-            checkNoOutage(planner, selectedIds);
-            if (isDryRun) {
-                planner.planBatches(selectedIds).forEach(batch -> getOut().println(String.join(" ", batch)));
-            } else {
-                restartNodes(client, selectedIds, createRestarter());
-            }
-        }
+        restart.run(node -> node.getBuild().equals(skippedBuild));
         return 0;
-    }
-
-    /** A coordinator can lack the last drain, or its undoing, for a second. */
-    private FleetStatus readCurrentStatus(ShuntClient client) throws IOException, InterruptedException {
-        long epoch = WireClient.of(client)
-                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), DISCOVERY_TIMEOUT)
-                .join()
-                .getTopology()
-                .getEpoch();
-        return awaitStatus(() -> StatusCommand.readStatus(client), epoch, getTimeout());
-    }
-
-    static FleetStatus awaitStatus(Supplier<FleetStatus> readStatus, long minEpoch, Duration timeout)
-            throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        FleetStatus status = readStatus.get();
-        while (status.getTopologyEpoch() < minEpoch) {
-            if (System.nanoTime() - startNanos >= timeout.toNanos()) {
-                throw new IOException("%s has topology_epoch=%d, expected at least %d"
-                        .formatted(status.getCoordinator(), status.getTopologyEpoch(), minEpoch));
-            }
-            Thread.sleep(POLL_INTERVAL);
-            status = readStatus.get();
-        }
-        return status;
-    }
-
-    private Set<String> selectNodes(FleetStatus status) {
-        Set<String> unknownIds = new TreeSet<>(nodeIds);
-        Set<String> selectedIds = new TreeSet<>();
-        for (NodeStatus node : status.getNodesList()) {
-            boolean isNamed = unknownIds.remove(node.getId());
-            if (nodeIds.isEmpty() && node.getHealth() == NodeStatus.Health.UNREACHABLE) {
-                spec.commandLine()
-                        .getErr()
-                        .println("shunt: warning: skipping " + node.getId() + ", which is unreachable");
-            } else if ((isNamed || nodeIds.isEmpty()) && !node.getBuild().equals(skippedBuild)) {
-                selectedIds.add(node.getId());
-            }
-        }
-        if (!unknownIds.isEmpty()) {
-            throw new IllegalArgumentException("the cluster has no member with id=" + String.join(", ", unknownIds));
-        }
-        return selectedIds;
-    }
-
-    /** Plans each batch on a fresh status, so a node that fails meanwhile delays the batches that depend on it. */
-    private void restartNodes(ShuntClient client, Set<String> selectedIds, NodeRestarter restarter)
-            throws IOException, InterruptedException {
-        Set<String> pendingIds = new TreeSet<>(selectedIds);
-        long startNanos = System.nanoTime();
-        long progressNanos = startNanos;
-        while (!pendingIds.isEmpty()) {
-            FleetStatus status = readCurrentStatus(client);
-            pendingIds.retainAll(
-                    status.getNodesList().stream().map(NodeStatus::getId).collect(Collectors.toSet()));
-            RestartPlanner planner = createPlanner(client, status);
-            List<String> batch = planner.planBatches(pendingIds).stream()
-                    .filter(ids ->
-                            allowsOutage || planner.findOutage(ids.getFirst()).isEmpty())
-                    .findFirst()
-                    .orElse(List.of());
-            if (batch.isEmpty()) {
-                if (System.nanoTime() - progressNanos > getTimeout().toNanos()) {
-                    checkNoOutage(planner, pendingIds);
-                }
-                Thread.sleep(POLL_INTERVAL);
-                continue;
-            }
-            getOut().println("Restarting " + String.join(" ", batch));
-            List<NodeStatus> nodes = status.getNodesList().stream()
-                    .filter(node -> batch.contains(node.getId()))
-                    .toList();
-            new BatchRestart(client, nodes, getTimeout()).execute(restarter);
-            batch.forEach(pendingIds::remove);
-            getOut().printf(
-                            "Restarted %d of %d nodes in %.0f s%n",
-                            selectedIds.size() - pendingIds.size(),
-                            selectedIds.size(),
-                            (System.nanoTime() - startNanos) / 1e9);
-            Thread.sleep(Duration.ofSeconds(pendingIds.isEmpty() ? 0 : pauseSeconds));
-            checkScoring(client, batch);
-            progressNanos = System.nanoTime();
-        }
-    }
-
-    /** A ready worker may lack the active scorers, and scorers that fail show that only once the worker has had rows. */
-    private static void checkScoring(ShuntClient client, List<String> batch) throws IOException, InterruptedException {
-        for (int pollCount = 1; ; pollCount++) {
-            String problems = StatusCommand.readStatus(client).getNodesList().stream()
-                    .filter(node -> batch.contains(node.getId()) && node.getCannotScore())
-                    .map(node -> node.getId() + " cannot score after its restart: " + node.getScorerProblem())
-                    .collect(Collectors.joining("; "));
-            if (problems.isEmpty()) {
-                return;
-            }
-            if (pollCount == MAX_SCORING_POLL_COUNT) {
-                throw new IOException(problems);
-            }
-            Thread.sleep(POLL_INTERVAL);
-        }
-    }
-
-    private void checkNoOutage(RestartPlanner planner, Set<String> selectedIds) {
-        String outages = selectedIds.stream()
-                .flatMap(id -> planner.findOutage(id).map(outage -> id + " (" + outage + ")").stream())
-                .collect(Collectors.joining(", "));
-        if (!allowsOutage && !outages.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "the cluster cannot serve without " + outages + "; repair or add nodes, or pass --allow-outage");
-        }
-    }
-
-    private RestartPlanner createPlanner(ShuntClient client, FleetStatus status) {
-        return new RestartPlanner(
-                status,
-                WireClient.of(client).discover(DISCOVERY_TIMEOUT).join().getGroupsList(),
-                maxUnavailablePercent / 100.0);
-    }
-
-    private NodeRestarter createRestarter() {
-        if (shellCommand != null) {
-            return NodeRestarter.createForCommand(shellCommand, getTimeout());
-        }
-        Path directory = connection.getDirectory();
-        if (directory == null) {
-            throw new IllegalArgumentException("pass --dir for a local cluster, or else --command");
-        }
-        return NodeRestarter.createForDirectory(directory);
-    }
-
-    private Duration getTimeout() {
-        return Duration.ofSeconds(timeoutSeconds);
-    }
-
-    private PrintWriter getOut() {
-        return spec.commandLine().getOut();
     }
 }

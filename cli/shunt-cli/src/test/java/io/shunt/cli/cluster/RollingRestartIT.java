@@ -113,6 +113,21 @@ class RollingRestartIT {
     }
 
     @Test
+    void upgradeCommandSkipsNodesOfItsBuildAndStopsAtANodeThatReturnsWithAnother() throws IOException {
+        List<Long> previousPids = listPids();
+        String build = StatusCommand.readStatus(CLUSTER.getClient()).getNodes(0).getBuild();
+
+        assertThat(CLUSTER.run("cluster", "upgrade", "--build=" + build).output())
+                .isEqualTo("10 of 10 nodes run " + build + "\n");
+        assertThat(listPids()).isEqualTo(previousPids);
+
+        assertThat(CLUSTER.run("cluster", "upgrade", "coordinator-0", "coordinator-1", "--build=9.9.9+0", "--pause=0")
+                        .errors())
+                .contains("stopped with 1 nodes left", "has build=" + build + " after its restart, expected 9.9.9+0");
+        assertThat(listPids()).filteredOn(pid -> !previousPids.contains(pid)).hasSize(1);
+    }
+
+    @Test
     void logsEveryVerdictOfACoordinatorThatIsStopping() throws Exception {
         CheckedTraffic.publishRule(CLUSTER.getClient());
         List<String> coordinatorIds = List.of("coordinator-0", "coordinator-1");

@@ -1,7 +1,5 @@
 package io.shunt.node.server;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.FileBackedValue;
@@ -10,8 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.JarURLConnection;
-import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -19,8 +15,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +27,7 @@ final class ProcessMetrics {
 
     static void registerGauges(Metrics metrics, @Nullable TlsFiles tls) throws IOException {
         registerJvmGauges(metrics);
-        metrics.registerGauge("build_info{build=\"" + computeBuildId() + "\"}", () -> 1);
+        metrics.registerGauge("build_info{build=\"" + BuildId.compute() + "\"}", () -> 1);
         if (tls != null) {
             registerExpiry(metrics, "ca", tls.caCertificate());
             registerExpiry(metrics, "node", tls.certificate());
@@ -54,22 +48,6 @@ final class ProcessMetrics {
             metrics.registerGauge("jvm_gc_collections_total" + label, collector::getCollectionCount);
             metrics.registerGauge("jvm_gc_seconds_total" + label, () -> collector.getCollectionTime() / 1e3);
         });
-    }
-
-    /** Returns the version, and a checksum of the jar's classes that depends neither on their order nor on their times. */
-    private static String computeBuildId() throws IOException {
-        URL classFile = requireNonNull(ProcessMetrics.class.getResource("ProcessMetrics.class"));
-        if (!(classFile.openConnection() instanceof JarURLConnection connection)) {
-            return "unpackaged";
-        }
-        connection.setUseCaches(false);
-        try (JarFile jar = connection.getJarFile()) {
-            long checksum = jar.stream()
-                    .filter(entry -> !entry.getName().startsWith("META-INF/"))
-                    .mapToLong(JarEntry::getCrc)
-                    .sum();
-            return "%s+%08x".formatted(ProcessMetrics.class.getPackage().getImplementationVersion(), (int) checksum);
-        }
     }
 
     private static void registerExpiry(Metrics metrics, String label, Path file) {

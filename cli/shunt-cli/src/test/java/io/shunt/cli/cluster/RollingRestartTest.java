@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RestartCommandTest {
+class RollingRestartTest {
     private static final FleetStatus STALE =
             FleetStatus.newBuilder().setTopologyEpoch(4).build();
     private static final FleetStatus CURRENT =
@@ -16,9 +16,9 @@ class RestartCommandTest {
 
     @Test
     void usesNoStatusThatLacksTheLastDrain() throws Exception {
-        assertThat(RestartCommand.awaitStatus(List.of(STALE, CURRENT).iterator()::next, 5, Duration.ofMinutes(1)))
+        assertThat(RollingRestart.awaitStatus(List.of(STALE, CURRENT).iterator()::next, 5, Duration.ofMinutes(1)))
                 .isEqualTo(CURRENT);
-        assertThatThrownBy(() -> RestartCommand.awaitStatus(() -> STALE, 5, Duration.ZERO))
+        assertThatThrownBy(() -> RollingRestart.awaitStatus(() -> STALE, 5, Duration.ZERO))
                 .hasMessageEndingWith("topology_epoch=4, expected at least 5");
     }
 }
