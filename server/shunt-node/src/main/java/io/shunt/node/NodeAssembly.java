@@ -221,7 +221,10 @@ public final class NodeAssembly implements Component {
         double cores = getCores(member);
         Processor processor = faults.decorateProcessor(resources.createProcessor(cores), cores, context);
         ScorerVersions scorers = createScorerVersions(processor, cores);
-        var settings = new WorkerSettings(scorers, Math.round(config.joinCostUs() * 1_000), cores);
+        var settings = new WorkerSettings(
+                faults.decorateScorerSource(scorers, scorers.describeScorers().getConfiguredDigest()),
+                Math.round(config.joinCostUs() * 1_000),
+                cores);
         Worker worker = add(new Worker(context, settings, processor, scans, rules));
         drainAction = worker::drain;
         if (rules != null) {

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 
 /**
  * Checks what clients sent and received against P1 to P8. One thread feeds it the events in order of time. It compares
@@ -39,7 +39,8 @@ public final class HistoryChecker {
     private long rowCountSinceBatch;
     private long checkedQueryCount;
     private long checkedRowCount;
-    private @Nullable String firstScorerDigest;
+    private final Set<String> scorerDigests = new TreeSet<>();
+    private int scorerActivationCount;
     private SweepCoverage sweepCoverage = SweepCoverage.NONE;
 
     /** Creates a checker of a history that has exactly these {@code changes}, from an empty catalog. */
@@ -131,19 +132,24 @@ public final class HistoryChecker {
         rowCountSinceBatch += result.rows().size() + 1;
     }
 
-    /** The history has one set of scorers, whose scores {@link ResultCheck} compares, so it must have one digest. */
+    /** Declares that the history activates its scorers under {@code count} further digests. All give the same scores. */
+    public void expectScorerActivations(int count) {
+        scorerActivationCount = count;
+    }
+
+    /** {@link ResultCheck} compares the scores, so only an activation explains a further digest. */
     private void checkScorerDigest(PendingQuery query, String digest) {
-        if (firstScorerDigest == null) {
-            firstScorerDigest = digest;
-            if (digest.isEmpty()) {
-                violations.add(Promise.P1, query + " has no scorer_digest");
-            }
+        if (scorerDigests.contains(digest)) {
+            return;
         }
-        if (!digest.equals(firstScorerDigest)) {
+        if (scorerDigests.size() > scorerActivationCount) {
             violations.add(
-                    Promise.P1,
-                    "%s has scorer_digest=%s, expected the first result's scorer_digest=%s"
-                            .formatted(query, digest, firstScorerDigest));
+                    Promise.P1, "%s has scorer_digest=%s, expected one of %s".formatted(query, digest, scorerDigests));
+            return;
+        }
+        scorerDigests.add(digest);
+        if (digest.isEmpty()) {
+            violations.add(Promise.P1, query + " has no scorer_digest");
         }
     }
 

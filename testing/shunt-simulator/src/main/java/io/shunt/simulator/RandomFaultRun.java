@@ -94,7 +94,7 @@ public record RandomFaultRun(
     }
 
     private static Scenario drawScenario(long seed) {
-        Workload workload = WorkloadParser.parse(RandomWorkload.drawJson(seed), Map.of());
+        Workload workload = WorkloadParser.parse(RandomWorkload.drawJson(seed), RandomWorkload.drawOverrides(seed));
         RandomGenerator random = workload.createRandom("policy", 0);
         String policy = POLICIES.get(random.nextInt(POLICIES.size()));
         boolean forcesReplans = policy.equals("adaptive") && random.nextInt(3) == 0;
@@ -104,7 +104,13 @@ public record RandomFaultRun(
         // By default, these clusters have so few workers that every shard has them all, and none borrows any.
         Map<String, String> tuning =
                 random.nextBoolean() ? Map.of("workers_per_shard", "1", "shards_per_worker", "1") : Map.of();
-        return new Scenario(workload, policy, tuning, /* checksInvariants= */ true);
+        return new Scenario(
+                workload,
+                policy,
+                tuning,
+                RandomWorkload.drawReuseCacheMib(seed),
+                CostProfile.HIGH,
+                /* checksInvariants= */ true);
     }
 
     private static ClusterState readTopology(Simulation simulation) {
@@ -137,7 +143,10 @@ public record RandomFaultRun(
     private static List<String> findBusyNodes(Simulation simulation, Duration idleTimeout, String phase) {
         simulation.getScheduler().runFor(idleTimeout);
         return simulation.getCluster().getMachines().stream()
-                .filter(machine -> machine.readGauge("worker_tasks") + machine.readGauge("running_queries") > 0)
+                .filter(machine -> machine.readGauge("worker_tasks")
+                                + machine.readGauge("running_queries")
+                                + machine.readGauge("reuse_owned_rows")
+                        > 0)
                 .map(machine -> "liveness: %s still has work %d ms after the last query of the %s"
                         .formatted(machine.getNode().id(), idleTimeout.toMillis(), phase))
                 .toList();

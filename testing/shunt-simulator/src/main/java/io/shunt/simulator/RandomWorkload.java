@@ -2,8 +2,10 @@ package io.shunt.simulator;
 
 import static io.shunt.workload.Seeds.choose;
 
+import io.shunt.node.config.ClusterConfig;
 import io.shunt.workload.Seeds;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +30,9 @@ final class RandomWorkload {
     /** From this seed on, the replica groups change their members and quorums during the faults. */
     static final long FIRST_PLACEMENT_SEED = 10_000_001;
 
+    /** From this seed on, queries reuse results, while changes are reverted and scorers are activated. */
+    static final long FIRST_REUSE_SEED = 20_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
@@ -43,6 +48,45 @@ final class RandomWorkload {
     /** Returns the content of a workload file. */
     static String drawJson(long seed) {
         return new RandomWorkload(seed).drawWorkload(seed);
+    }
+
+    /** Returns the overrides that the workload of {@code seed} has besides. */
+    static Map<String, String> drawOverrides(long seed) {
+        if (seed < FIRST_REUSE_SEED) {
+            return Map.of();
+        }
+        SplittableRandom random = Seeds.createRandom(seed, "reuse workload", 0);
+        return Map.of(
+                // The larger catalog makes each delta cheap enough for a rebase.
+                "rules.count",
+                choose(random, "60", "600"),
+                "rules.extra_changes",
+                "[{\"at_s\": %s, \"rules\": %s, \"revert_after_s\": %s}]"
+                        .formatted(
+                                random.nextDouble(FAULT_PHASE_SECONDS - 1),
+                                choose(random, 1, 5),
+                                random.nextDouble(0.05, 1)),
+                "cost.scorer_activations_at_s",
+                random.doubles(random.nextInt(4), 0, FAULT_PHASE_SECONDS)
+                        .boxed()
+                        .toList()
+                        .toString(),
+                // Overlapping sweeps with short deadlines leave rows to their subscribers.
+                "queries[1].rate_per_s",
+                choose(random, "4", "12"),
+                "queries[1].lag_ms",
+                choose(random, "0", "[0, 1000]"));
+    }
+
+    /** Returns 0 for a seed without reuse. The small cache holds about 200 rows. */
+    static double drawReuseCacheMib(long seed) {
+        return seed < FIRST_REUSE_SEED
+                ? 0
+                : choose(
+                        Seeds.createRandom(seed, "reuse cache", 0),
+                        ClusterConfig.DEFAULT_REUSE_CACHE_MIB,
+                        ClusterConfig.DEFAULT_REUSE_CACHE_MIB,
+                        0.01);
     }
 
     private String drawWorkload(long seed) {

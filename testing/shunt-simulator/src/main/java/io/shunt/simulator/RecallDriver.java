@@ -67,7 +67,7 @@ final class RecallDriver {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
         steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
-        return client.api().recall(request).whenComplete((result, failure) -> {
+        return client.api().recall(request.ignoreScorerChange()).whenComplete((result, failure) -> {
             long endNanos = getTimeNanos();
             if (failure == null) {
                 newestVersion = result.ruleVersion();
@@ -100,6 +100,8 @@ final class RecallDriver {
                         /* ordersDeliveries= */ true),
                 new ControlHistory(generator, controlEvents).getChanges(),
                 outages);
+        checker.expectScorerActivations(
+                generator.getWorkload().cost().scorerActivationNanos().size());
         loadHistories.forEach(history -> addStores(generator, history));
         steps.sort(Comparator.comparingLong(Step::timeNanos));
         steps.forEach(step -> step.action().accept(checker));

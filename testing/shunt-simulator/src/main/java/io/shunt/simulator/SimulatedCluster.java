@@ -65,6 +65,7 @@ final class SimulatedCluster implements FaultTarget {
         network.observe(this::traceMessage);
         if (scenario.checksInvariants()) {
             network.observe(new InvariantMonitor());
+            network.observe(new ScorerVersionMonitor());
             InternalErrorFilter.installFilter();
         }
         network.drop((senderId, receiverId, _) -> isPartitioned(senderId, receiverId));

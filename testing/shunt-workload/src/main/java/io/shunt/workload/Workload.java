@@ -138,6 +138,7 @@ public record Workload(
      *
      * @param scoreWaitNanos the time in which the scorer blocks without using CPU
      * @param usesScorerProcess whether the scorers run in child processes of the workers
+     * @param scorerActivationNanos the ascending times at which the same stand-ins are activated under a new digest
      */
     public record Cost(
             long scoreNanos,
@@ -148,7 +149,8 @@ public record Workload(
             boolean heavyByStream,
             @Nullable PoisonRows poisonRows,
             @Nullable SecondScorer secondScorer,
-            boolean usesScorerProcess) {}
+            boolean usesScorerProcess,
+            List<Long> scorerActivationNanos) {}
 
     /** A further stand-in, on whose score the verdicts of only some scans depend. */
     public record SecondScorer(long scoreNanos, long waitNanos, List<Double> neededShares) {

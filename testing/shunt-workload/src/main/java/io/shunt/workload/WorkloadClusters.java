@@ -43,6 +43,12 @@ public final class WorkloadClusters {
         return spec;
     }
 
+    public static List<String> listScorerNames(Workload workload) {
+        return workload.cost().secondScorer() == null
+                ? List.of(Conditions.DEFAULT_SCORER)
+                : List.of(Conditions.DEFAULT_SCORER, SecondScorer.NAME);
+    }
+
     private static ScorerConfig createStandIn(String name, long costNanos, long waitNanos, boolean usesProcess) {
         var config = new ScorerConfig(
                 name, costNanos / 1e3, waitNanos == 0 ? null : waitNanos / 1e3, null, List.of(), Map.of());

@@ -3,6 +3,7 @@ package io.shunt.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Limits;
+import io.shunt.node.fault.FaultDecorators;
 import io.shunt.workload.Workload.Burst;
 import io.shunt.workload.Workload.ClientInterface;
 import io.shunt.workload.Workload.Clients;
@@ -223,7 +224,14 @@ public final class WorkloadParser {
 
     private static Cost readCost(Fields fields) {
         fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by score_wait_us poison_rows"
-                + " second_scorer scorer_process");
+                + " second_scorer scorer_process scorer_activations_at_s");
+        List<Long> activationNanos = fields.getList("scorer_activations_at_s", Fields::getNanos).stream()
+                .sorted()
+                .toList();
+        fields.require(
+                activationNanos.size() <= FaultDecorators.MAX_INJECTED_SCORER_DIGEST,
+                "scorer_activations_at_s",
+                "at most " + FaultDecorators.MAX_INJECTED_SCORER_DIGEST + " times");
         Fields poison = fields.getObject("poison_rows").allow("every_s block_s");
         return new Cost(
                 fields.getNanos("score_us", 0),
@@ -237,7 +245,8 @@ public final class WorkloadParser {
                         ? new PoisonRows(poison.getPeriodNanosRange("every_s"), poison.getNanosRange("block_s"))
                         : null,
                 fields.has("second_scorer") ? readSecondScorer(fields.getObject("second_scorer")) : null,
-                fields.getBoolean("scorer_process"));
+                fields.getBoolean("scorer_process"),
+                activationNanos);
     }
 
     private static SecondScorer readSecondScorer(Fields fields) {

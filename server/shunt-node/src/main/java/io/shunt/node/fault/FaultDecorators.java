@@ -6,6 +6,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.worker.ThrottledProcessor;
+import io.shunt.worker.scoring.ScorerSource;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The points at which faults enter a node's components. Each default method returns its argument unchanged. */
 public interface FaultDecorators {
+
+    /**
+     * With fault injection, a worker also holds its configured scorers under each digest from 1 to this one. A run can
+     * then activate another version of the scorers without restarting every worker first.
+     */
+    int MAX_INJECTED_SCORER_DIGEST = 1_000;
 
     FaultDecorators NONE = new FaultDecorators() {};
 
@@ -55,6 +62,12 @@ public interface FaultDecorators {
             }
 
             @Override
+            public ScorerSource decorateScorerSource(ScorerSource source, long configuredDigest) {
+                return digest -> source.findScorers(
+                        digest >= 1 && digest <= MAX_INJECTED_SCORER_DIGEST ? configuredDigest : digest);
+            }
+
+            @Override
             public Component decorateRuleSubscription(Component subscription, NodeContext context) {
                 return new DelayedRuleSubscription(subscription, context, settings);
             }
@@ -76,6 +89,10 @@ public interface FaultDecorators {
 
     default Scorer decorateScorer(Scorer scorer, Processor processor) {
         return scorer;
+    }
+
+    default ScorerSource decorateScorerSource(ScorerSource source, long configuredDigest) {
+        return source;
     }
 
     default Component decorateRuleSubscription(Component subscription, NodeContext context) {

@@ -10,9 +10,11 @@ import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.workload.Workload;
+import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.generator.LaggedSweeps;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.RuleChangePlan;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one client of a run that changes rules, sends the {@link LaggedSweeps} and audits the final state. It sends one
+ * The one client of a run that changes rules, activates scorers, sends the {@link LaggedSweeps} and audits the final state. It sends one
  * change at a time, and repeats it under its idempotency key until it is acknowledged. Only the session's loop calls it.
  */
 public final class ControlDriver {
@@ -80,8 +82,10 @@ public final class ControlDriver {
         session.history().accept(new Event.ChangeAcknowledged(session.getTimeNanos(), 0, firstVersion));
         var completion = new CompletableFuture<@Nullable Void>();
         scheduleChange(1, listener, completion);
+        var activation = new CompletableFuture<@Nullable Void>();
+        scheduleActivation(1, activation);
         return CompletableFuture.allOf(Stream.concat(
-                        Stream.of(completion),
+                        Stream.of(completion, activation),
                         LaggedSweeps.createSweeps(generator).stream().map(this::scheduleSweep))
                 .toArray(CompletableFuture<?>[]::new));
     }
@@ -92,6 +96,37 @@ public final class ControlDriver {
                 sweep.scheduledNanos(),
                 () -> Futures.listen(sendSweep(sweep), _ -> completion.complete(null), _ -> completion.complete(null)));
         return completion;
+    }
+
+    /** The activation with index {@code digest - 1} has that digest, under which each worker holds its stand-ins too. */
+    private void scheduleActivation(int digest, CompletableFuture<@Nullable Void> completion) {
+        List<Long> times = workload.cost().scorerActivationNanos();
+        if (digest > times.size() || times.get(digest - 1) > workload.durationNanos()) {
+            completion.complete(null);
+            return;
+        }
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder()
+                        .setDigest(digest)
+                        .addAllNames(WorkloadClusters.listScorerNames(workload)))
+                .build();
+        long endNanos = session.originNanos() + workload.durationNanos() + RECOVERY_TIMEOUT_NANOS;
+        session.scheduleAt(
+                times.get(digest - 1),
+                () -> Futures.listen(
+                        Futures.retry(
+                                session.loop(),
+                                endNanos,
+                                () -> WireClient.of(client).callCatalog(request, ATTEMPT_TIMEOUT)),
+                        _ -> scheduleActivation(digest + 1, completion),
+                        failure -> {
+                            // An earlier attempt has taken effect meanwhile.
+                            if (failure.getCode() == ErrorCode.VERSION_CONFLICT) {
+                                scheduleActivation(digest, completion);
+                            } else {
+                                completion.completeExceptionally(failure);
+                            }
+                        }));
     }
 
     private void scheduleChange(

@@ -196,7 +196,7 @@ public final class ReportBuilder {
     }
 
     private HistoryChecker createChecker(Tolerances tolerances, long lookbackNanos) {
-        return new HistoryChecker(
+        var checker = new HistoryChecker(
                 new CheckerSettings(
                         generator.getScorers(),
                         tolerances.clocks(),
@@ -205,5 +205,7 @@ public final class ReportBuilder {
                         workload.clients().clientInterface() == Workload.ClientInterface.JAVA),
                 control.getChanges(),
                 CatalogOutages.find(workload, faults, tolerances.signalDelay().toNanos()));
+        checker.expectScorerActivations(workload.cost().scorerActivationNanos().size());
+        return checker;
     }
 }
