@@ -42,6 +42,8 @@ class ForcedReplanIT {
     static final TestCluster CLUSTER = new TestCluster(TestCluster.createSmallSpec()
             .setNodeCounts(3, 2, 1, 1, 1)
             .setStandInCosts(300, 600)
+            // The sweep must compute the rows that the screen has just computed.
+            .setReuseCacheMib(0)
             .setPolicy("static", Map.of()));
 
     private static String staticClusterFile;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.Explanation;
 import io.shunt.api.Limits;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
@@ -103,10 +104,13 @@ class RecallIT {
         // A horn was blocked under version 2 too, but passed under version 3.
         assertThat(selective.rows())
                 .anyMatch(row -> row.ruleIds().equals(List.of("horn")) && row.previousVerdict() == Verdict.BLOCK);
+        Explanation.Reuse reuse = selective.explanation().reuse();
         assertThat(selective.explanation().attempts().stream()
-                        .filter(attempt -> attempt.operator().endsWith("join"))
-                        .mapToInt(attempt -> attempt.committedRowCount())
-                        .sum())
+                                .filter(attempt -> attempt.operator().endsWith("join"))
+                                .mapToInt(attempt -> attempt.committedRowCount())
+                                .sum()
+                        + reuse.cachedRowCount()
+                        + reuse.rebasedRowCount())
                 .isEqualTo(SCANS.stream()
                         .filter(scan -> !scan.description().equals("books"))
                         .count());

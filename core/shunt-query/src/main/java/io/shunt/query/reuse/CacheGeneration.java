@@ -106,13 +106,18 @@ final class CacheGeneration {
             return reference;
         }
         verdictBytes += VERDICT_OVERHEAD_BYTES;
-        for (String ruleId : verdict.match().match().ruleIds()) {
-            verdictBytes += RULE_ID_OVERHEAD_BYTES + (long) Character.BYTES * ruleId.length();
-        }
+        verdictBytes += estimateHeapBytes(verdict.match().match().ruleIds());
+        verdictBytes += estimateHeapBytes(verdict.match().match().shadowRuleIds());
         int newReference = FIRST_VERDICT + verdicts.size();
         verdicts.add(verdict);
         referenceByVerdict.put(verdict, newReference);
         return newReference;
+    }
+
+    private static long estimateHeapBytes(List<String> ruleIds) {
+        return ruleIds.stream()
+                .mapToLong(ruleId -> RULE_ID_OVERHEAD_BYTES + (long) Character.BYTES * ruleId.length())
+                .sum();
     }
 
     int[] getSlots() {
