@@ -4,11 +4,16 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaConstructor;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.shunt.client.ClusterAdmin;
 import io.shunt.client.ScreenResult;
 import io.shunt.client.ShuntClient;
+import io.shunt.query.cost.Optimizer;
+import io.shunt.query.plan.PhysicalPlan;
+import io.shunt.query.replan.Reoptimizer;
+import io.shunt.query.replan.Revision;
 import java.lang.reflect.Executable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -77,6 +82,28 @@ class ArchitectureTest {
     @Test
     void checkerDependsOnApiAlone() {
         checkDependsOnNone("checker", LAYERS.stream().skip(1));
+    }
+
+    /** A query records a change only with a {@link Revision}, and runs rows only under a {@link PhysicalPlan}. */
+    @Test
+    void everyPlanAndRevisionComesFromTheReoptimizer() {
+        assertThat(listCallers(Revision.class, JavaConstructor.CONSTRUCTOR_NAME))
+                .containsOnly(Reoptimizer.class.getName());
+        assertThat(listCallers(PhysicalPlan.class, JavaConstructor.CONSTRUCTOR_NAME))
+                .containsOnly(Optimizer.class.getName());
+        assertThat(listCallers(Optimizer.class, "optimize")).containsOnly(Reoptimizer.class.getName());
+        assertThat(listCallers(Reoptimizer.Query.class, "applyPlan")).containsOnly(Reoptimizer.class.getName());
+        assertThat(listCallers(Reoptimizer.Replaceable.class, "replace")).containsOnly(Reoptimizer.class.getName());
+    }
+
+    /** Returns the top-level classes that use the member {@code memberName} of {@code owner} or of a subtype. */
+    private static List<String> listCallers(Class<?> owner, String memberName) {
+        return CLASSES.stream()
+                .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+                .filter(access -> access.getName().equals(memberName)
+                        && access.getTargetOwner().isAssignableTo(owner))
+                .map(access -> access.getOriginOwner().getName().replaceFirst("\\$.*", ""))
+                .toList();
     }
 
     @Test

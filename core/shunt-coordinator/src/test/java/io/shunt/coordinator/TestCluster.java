@@ -96,6 +96,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,6 +132,7 @@ final class TestCluster {
     int matchingVersion = 4;
 
     int pinRoundCount;
+    long pinDelayNanos = 1_000_000;
     int unflushedWriteCount;
 
     int writeCount;
@@ -139,6 +142,9 @@ final class TestCluster {
     boolean observerThrows;
     /** If it is not null, records wait for it, and it completes with their failure or with null. */
     CompletableFuture<Failure> backgroundWrite;
+
+    /** The scorers that follow {@code risk}, for each worker's processor. */
+    Function<Processor, List<LoadedScorer>> furtherScorers = _ -> List.of();
 
     private final HeapBudget heap = new HeapBudget(MAX_HEAP_BYTES);
 
@@ -177,6 +183,9 @@ final class TestCluster {
 
         /** Replaces the rule of every version. */
         RowMatcher fixedMatcher;
+
+        /** Returns the rules of a version beside the usual one. They may test the scorer {@code image}. */
+        LongFunction<List<Rule>> furtherRules = _ -> List.of();
 
         int getTaskCount() {
             return node.getContext()
@@ -220,7 +229,7 @@ final class TestCluster {
             if (fixedMatcher != null) {
                 return fixedMatcher;
             }
-            RowMatcher index = RuleIndex.build(List.of(createRule(version)), List.of("risk"));
+            RowMatcher index = RuleIndex.build(listRules(version), List.of("risk", "image"));
             return new RowMatcher() {
                 @Override
                 public Match match(ScanFields scan, int[] scores) {
@@ -238,6 +247,11 @@ final class TestCluster {
                     return index.findDemand(scan, onDemandScorers);
                 }
             };
+        }
+
+        List<Rule> listRules(long version) {
+            return Stream.concat(Stream.of(createRule(version)), furtherRules.apply(version).stream())
+                    .toList();
         }
 
         @Override
@@ -292,7 +306,7 @@ final class TestCluster {
 
             @Override
             public Cancellable requestPin(Consumer<Pin> onPinned) {
-                return loop.schedule(1_000_000, () -> {
+                return loop.schedule(pinDelayNanos, () -> {
                     pinRoundCount++;
 
                     if (catalogAvailable) {
@@ -405,10 +419,12 @@ final class TestCluster {
                 .addAllForms(furtherForms)
                 .setRuleCount(ruleCount);
         for (long version = range.getFromVersion(); version <= range.getToVersion(); version++) {
-            delta.addForms(RuleForm.newBuilder()
-                    .setRule(RuleCodec.encode(createRule(version)).toByteString())
-                    .setFirstVersion(version)
-                    .setLastVersion(version));
+            for (Rule rule : workers.get("rule-0").listRules(version)) {
+                delta.addForms(RuleForm.newBuilder()
+                        .setRule(RuleCodec.encode(rule).toByteString())
+                        .setFirstVersion(version)
+                        .setLastVersion(version));
+            }
         }
         coordinatorNode
                 .getLoop()
@@ -467,18 +483,21 @@ final class TestCluster {
         worker.scorerByDigest.put(0L, scorer);
         WorkerSettings settings = new WorkerSettings(
                 digest -> worker.scorerByDigest.containsKey(digest)
-                        ? List.of(new LoadedScorer(
-                                "risk",
-                                scorerLimits,
-                                new ThreadBatchRunner(
-                                        processor,
-                                        scorerAdapter.apply(
-                                                scan -> worker.scorerByDigest
-                                                        .get(digest)
-                                                        .score(scan),
-                                                processor),
-                                        scorerLimits),
-                                worker.sandbox))
+                        ? Stream.concat(
+                                        Stream.of(new LoadedScorer(
+                                                "risk",
+                                                scorerLimits,
+                                                new ThreadBatchRunner(
+                                                        processor,
+                                                        scorerAdapter.apply(
+                                                                scan -> worker.scorerByDigest
+                                                                        .get(digest)
+                                                                        .score(scan),
+                                                                processor),
+                                                        scorerLimits),
+                                                worker.sandbox)),
+                                        furtherScorers.apply(processor).stream())
+                                .toList()
                         : null,
                 2 * scoreCostNanos,
                 cores);

@@ -125,6 +125,7 @@ public final class ResultJson {
         writeMillis(json, "deadline_ms", explanation.deadlineMs());
         writeMillis(json, "pinned_ms", explanation.pinnedMs());
         writeMillis(json, "elapsed_ms", explanation.elapsedMs());
+        JsonOutput.writeArray(json, "plans", explanation.plans(), PlanJson::writePlan);
         JsonOutput.writeArray(json, "revisions", explanation.revisions(), ResultJson::writeRevision);
         JsonOutput.writeArray(json, "attempts", explanation.attempts(), ResultJson::writeAttempt);
         json.writeObjectPropertyStart("reuse");

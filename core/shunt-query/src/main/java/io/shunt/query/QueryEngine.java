@@ -34,6 +34,7 @@ import io.shunt.query.admission.PinRounds;
 import io.shunt.query.assignment.AssignmentTracker;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.Optimizer;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.QueryObserver;
@@ -120,7 +121,13 @@ public final class QueryEngine implements Component {
         borrower = new WorkerBorrower(config, model.getJoinPool(), health);
         context.metrics().registerGauge("borrowed_workers", model.getJoinPool()::getBorrowedCount);
         var metrics = new SchedulerMetrics(context.metrics());
-        tasks = new TaskTracker(config, model, health, new Reoptimizer(policy.rules()), metrics, loop.random());
+        tasks = new TaskTracker(
+                config,
+                model,
+                health,
+                new Reoptimizer(config, new Optimizer(model, policy.scorerOrder()), policy.rules()),
+                metrics,
+                loop.random());
         pins = new PinRounds(pinner, loop, pin -> {
             onTopology(pin.topology());
             if (pin.ruleVersion() == 0) {

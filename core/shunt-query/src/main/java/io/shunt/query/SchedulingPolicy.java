@@ -2,6 +2,7 @@ package io.shunt.query;
 
 import io.shunt.query.cost.NodeRanking;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.ScorerOrder;
 import io.shunt.query.cost.Tuning;
 import io.shunt.query.replan.CardinalityRule;
 import io.shunt.query.replan.HealthRule;
@@ -15,8 +16,13 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Everything that decides where rows run and when they move. Rules hold state, so each coordinator has its own policy. */
-public record SchedulingPolicy(SchedulerConfig config, NodeRanking ranking, List<ReplanRule> rules) {
+public record SchedulingPolicy(
+        SchedulerConfig config, NodeRanking ranking, List<ReplanRule> rules, ScorerOrder scorerOrder) {
     public static final String DEFAULT_NAME = "adaptive";
+
+    public SchedulingPolicy(SchedulerConfig config, NodeRanking ranking, List<ReplanRule> rules) {
+        this(config, ranking, rules, ScorerOrder.BY_COST);
+    }
 
     /** A service through which benchmarks and tests supply other policies. */
     public interface Provider {

@@ -57,7 +57,8 @@ public final class Fixtures {
         fillPool(model.getIntakePool(), 4, 1, 0);
         fillPool(model.getJoinPool(), 4, 1, 0);
         for (int sample = 0; sample < 1_000; sample++) {
-            model.getScoreCosts().record(0, SCORE_NANOS);
+            model.getScorer(0).getCosts().record(0, SCORE_NANOS);
+            model.getScorer(1).getCosts().record(0, SCORE_NANOS);
             model.getJoinCosts().record(0, JOIN_NANOS);
         }
         return model;

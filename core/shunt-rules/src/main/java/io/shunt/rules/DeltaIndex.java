@@ -58,7 +58,7 @@ public final class DeltaIndex {
         }
 
         public CountedMatch withDemand(ScorerDemand newDemand) {
-            return new CountedMatch(match, blockingRuleCount, newDemand);
+            return newDemand.equals(demand) ? this : new CountedMatch(match, blockingRuleCount, newDemand);
         }
         /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. It keeps the demand. */
         public CountedMatch translate(List<Form> matchingForms, long fromVersion, long toVersion) {
@@ -214,6 +214,36 @@ public final class DeltaIndex {
             index.forEachBaseMatch(scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position))));
         }
         return matchingForms;
+    }
+
+    /** Like {@link #findForms(ScanFields, int[])}, but shadow forms see {@code shadowScores}, which {@link ScorerDemand#maskScores} returned. */
+    public List<Form> findForms(ScanFields scan, int[] scores, int[] shadowScores) {
+        List<Form> matchingForms = findForms(scan, scores);
+        if (!Arrays.equals(scores, shadowScores)) {
+            matchingForms.removeIf(Form::isShadow);
+            findForms(scan, shadowScores).stream().filter(Form::isShadow).forEach(matchingForms::add);
+        }
+        return matchingForms;
+    }
+
+    /**
+     * Returns the match under {@code toVersion} of a scan that has {@code match} under {@code fromVersion}, which may be that
+     * same object. It returns null if the scan needs other {@code on_demand} scores there, and so must be joined again.
+     */
+    public @Nullable CountedMatch rebaseMatch(
+            CountedMatch match,
+            ScanFields scan,
+            int[] scores,
+            ScorerSet onDemandScorers,
+            long fromVersion,
+            long toVersion) {
+        ScorerDemand demand = translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion);
+        if (!demand.scorers().equals(match.demand().scorers())) {
+            return null;
+        }
+        List<Form> matchingForms = findForms(scan, demand.maskScores(scores, onDemandScorers));
+        return (matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion))
+                .withDemand(demand);
     }
 
     /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */

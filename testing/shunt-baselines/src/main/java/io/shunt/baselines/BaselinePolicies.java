@@ -1,10 +1,12 @@
 package io.shunt.baselines;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.NodeRanking;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.ScorerOrder;
 import io.shunt.query.cost.Tuning;
 import io.shunt.query.replan.HealthRule;
 import io.shunt.query.replan.ReplanRule;
@@ -28,10 +30,21 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
     @Override
     public Map<String, Function<Tuning, SchedulingPolicy>> getFactoriesByName() {
         Map<String, Function<Tuning, SchedulingPolicy>> factoryByName = new HashMap<>(Map.of(
-                "static", BaselinePolicies::createStatic,
-                "hedge", BaselinePolicies::createHedge,
-                "greedy", BaselinePolicies::createGreedy,
-                "reroute-only", BaselinePolicies::createRerouteOnly));
+                "static",
+                BaselinePolicies::createStatic,
+                "hedge",
+                BaselinePolicies::createHedge,
+                "greedy",
+                BaselinePolicies::createGreedy,
+                "reroute-only",
+                BaselinePolicies::createRerouteOnly,
+                "score-first",
+                tuning -> createOrdered((onDemandScorers, _) -> onDemandScorers, tuning),
+                "join-first",
+                tuning -> createOrdered((_, _) -> ScorerSet.NONE, tuning),
+                // It reverses the order at every checkpoint.
+                "switch-order",
+                tuning -> createOrdered(ScorerSet::minus, tuning)));
         for (ForcedReplanRule.Checkpoint checkpoint : ForcedReplanRule.Checkpoint.values()) {
             factoryByName.put("replan-at-" + checkpoint.getLabel(), tuning -> createForced(checkpoint, tuning));
         }
@@ -76,6 +89,11 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
 
     private static boolean isIntake(NodeModel node) {
         return node.getMember().getRole() == NodeRole.INTAKE;
+    }
+
+    private static SchedulingPolicy createOrdered(ScorerOrder order, Tuning tuning) {
+        SchedulingPolicy product = SchedulingPolicy.createDefault(tuning);
+        return new SchedulingPolicy(product.config(), product.ranking(), product.rules(), order);
     }
 
     private static SchedulingPolicy createForced(ForcedReplanRule.Checkpoint checkpoint, Tuning tuning) {

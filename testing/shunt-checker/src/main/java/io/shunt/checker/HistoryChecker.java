@@ -49,7 +49,7 @@ public final class HistoryChecker {
         clocks = settings.clocks();
         versions = new VersionContents(changes);
         versionOrder = new VersionOrder(settings, changes, outages, violations);
-        oracle = new Oracle(settings.scorers(), versions);
+        oracle = new Oracle(settings.scorers(), settings.onDemandScorers(), versions);
     }
 
     public PendingQuery startScreen(int clientId, long timeNanos, ScreenRequest request) {

@@ -232,7 +232,7 @@ final class ResultCheck {
                                     listed.ruleIds(),
                                     listed.scores(),
                                     oracle.getMatch(row, content),
-                                    oracle.getScores(row),
+                                    oracle.getScores(row, content),
                                     row.scan));
         }
     }
@@ -251,7 +251,7 @@ final class ResultCheck {
         RuleMatcher.Match match = oracle.getMatch(row, content);
         return listed.verdict() == match.verdict()
                 && listed.ruleIds().equals(match.ruleIds())
-                && listed.scores().equals(oracle.getScores(row));
+                && listed.scores().equals(oracle.getScores(row, content));
     }
 
     private void checkCounts(long unlistedCount) {

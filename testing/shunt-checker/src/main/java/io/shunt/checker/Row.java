@@ -46,6 +46,6 @@ final class Row {
         }
     }
 
-    /** The expected scores, and the matching rules of all versions in order of id. */
+    /** The scores of every scorer, and in order of id the rules of all versions that match if the {@code on_demand} scores are high enough. */
     record Evaluation(Map<String, Integer> scores, List<Rule> matches) {}
 }

@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScoreRequest;
 import io.shunt.protocol.wire.Task;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.testkit.MessageObserver;
@@ -30,8 +31,8 @@ final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, Task> tasks = new HashMap<>();
 
     private final Map<Long, ByteString> contentHashByVersion = new HashMap<>();
-    private final Map<TaskKey, ByteString> payloadByScoreRequest = new HashMap<>();
-    private final Map<ByteString, Integer> scoreByPayload = new HashMap<>();
+    private final Map<TaskKey, ScoreRequest> scoreRequests = new HashMap<>();
+    private final Map<ScoreInput, Integer> scoreByInput = new HashMap<>();
     private final Map<JoinInput, TaskOutput.RowMatch> matchByInput = new HashMap<>();
 
     @Override
@@ -40,16 +41,15 @@ final class InvariantMonitor implements MessageObserver {
         if (execution.hasTask()) {
             checkTask(senderId, execution.getTask());
         } else if (execution.hasScoreRequest()) {
-            payloadByScoreRequest.put(
-                    new TaskKey(senderId, execution.getScoreRequest().getId()),
-                    execution.getScoreRequest().getPayload());
+            scoreRequests.put(new TaskKey(senderId, execution.getScoreRequest().getId()), execution.getScoreRequest());
         } else if (execution.getScoreReply().getScoresCount() > 0) {
             var key = new TaskKey(receiverId, execution.getScoreReply().getId());
-            checkStable(
-                    scoreByPayload,
-                    requireNonNull(payloadByScoreRequest.get(key)),
-                    execution.getScoreReply().getScores(0),
-                    () -> "the score of " + key);
+            ScoreRequest request = requireNonNull(scoreRequests.get(key));
+            checkScores(
+                    key,
+                    request.getPayload(),
+                    request.getScorerIndexesList(),
+                    execution.getScoreReply().getScoresList());
         } else if (execution.hasOutput()) {
             checkOutput(new TaskKey(receiverId, execution.getOutput().getTaskId()), execution.getOutput());
         }
@@ -74,7 +74,9 @@ final class InvariantMonitor implements MessageObserver {
                     () -> "the content hash of " + key);
         }
         for (int index = 0; index < task.getScoresCount(); index++) {
-            Integer computedScore = scoreByPayload.get(task.getPayloads(index));
+            int scorerCount = task.getShippedScorerIndexesCount();
+            Integer computedScore = scoreByInput.get(new ScoreInput(
+                    task.getPayloads(index / scorerCount), task.getShippedScorerIndexes(index % scorerCount)));
             int shippedScore = task.getScores(index);
             check(
                     computedScore != null && computedScore == shippedScore,
@@ -115,10 +117,25 @@ final class InvariantMonitor implements MessageObserver {
             if (failedIndexes.contains(index)) {
                 continue;
             }
-            checkStable(scoreByPayload, payloads.get(index), output.getScores(index), () -> "a score of " + key);
+            int scorerCount = task.getScorerIndexesCount();
+            checkScores(
+                    key,
+                    payloads.get(index),
+                    task.getScorerIndexesList(),
+                    output.getScoresList().subList(index * scorerCount, (index + 1) * scorerCount));
         }
         if (output.getJoinedRowCount() > 0) {
             checkJoin(key, task, output, failedIndexes);
+        }
+    }
+
+    private void checkScores(TaskKey key, ByteString payload, List<Integer> scorerIndexes, List<Integer> scores) {
+        for (int position = 0; position < scorerIndexes.size(); position++) {
+            checkStable(
+                    scoreByInput,
+                    new ScoreInput(payload, scorerIndexes.get(position)),
+                    scores.get(position),
+                    () -> "a score of " + key);
         }
     }
 
@@ -150,10 +167,15 @@ final class InvariantMonitor implements MessageObserver {
                 check(!matchByIndex.containsKey(index), () -> key + " joined a row without scores");
                 continue;
             }
+            TaskOutput.RowMatch match = matchByIndex.getOrDefault(index, TaskOutput.RowMatch.getDefaultInstance());
+            boolean hasNeededScores = match.getNeededScorerIndexesList().stream()
+                    .allMatch(scorerIndex -> task.getScorerIndexesList().contains(scorerIndex)
+                            || task.getShippedScorerIndexesList().contains(scorerIndex));
+            check(hasNeededScores || match.getMatch().isEmpty(), () -> key + " gave a verdict without a needed score");
             checkStable(
                     matchByInput,
-                    new JoinInput(task.getPayloads(index), task.getRuleVersion()),
-                    matchByIndex.getOrDefault(index, TaskOutput.RowMatch.getDefaultInstance()),
+                    new JoinInput(task.getPayloads(index), task.getRuleVersion(), hasNeededScores),
+                    match,
                     () -> "a verdict of " + key);
         }
     }
@@ -174,5 +196,7 @@ final class InvariantMonitor implements MessageObserver {
 
     private record TaskKey(String coordinatorId, long taskId) {}
 
-    private record JoinInput(ByteString payload, long ruleVersion) {}
+    private record ScoreInput(ByteString payload, int scorerIndex) {}
+
+    private record JoinInput(ByteString payload, long ruleVersion, boolean hasNeededScores) {}
 }

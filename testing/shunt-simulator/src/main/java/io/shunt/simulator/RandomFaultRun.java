@@ -38,6 +38,7 @@ public record RandomFaultRun(
         @Nullable Report report) {
     private static final List<String> POLICIES =
             List.of("adaptive", "adaptive", "adaptive", "adaptive", "reroute-only", "greedy", "hedge", "static");
+    private static final List<String> ORDER_POLICIES = List.of("switch-order", "switch-order", "score-first");
     private static final List<String> CHECKPOINTS = List.of("input", "scored", "joined");
 
     public static RandomFaultRun run(long seed) {
@@ -100,6 +101,9 @@ public record RandomFaultRun(
         boolean forcesReplans = policy.equals("adaptive") && random.nextInt(3) == 0;
         if (forcesReplans) {
             policy = "replan-at-" + CHECKPOINTS.get(random.nextInt(CHECKPOINTS.size()));
+        }
+        if (seed >= RandomWorkload.FIRST_ON_DEMAND_SEED && random.nextBoolean()) {
+            policy = ORDER_POLICIES.get(random.nextInt(ORDER_POLICIES.size()));
         }
         // By default, these clusters have so few workers that every shard has them all, and none borrows any.
         Map<String, String> tuning =

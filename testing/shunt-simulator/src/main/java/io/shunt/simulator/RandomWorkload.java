@@ -33,6 +33,9 @@ final class RandomWorkload {
     /** From this seed on, queries reuse results, while changes are reverted and scorers are activated. */
     static final long FIRST_REUSE_SEED = 20_000_001;
 
+    /** From this seed on, the cluster has one or two {@code on_demand} scorers, and some policies force their order. */
+    static final long FIRST_ON_DEMAND_SEED = 30_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
@@ -105,7 +108,7 @@ final class RandomWorkload {
                            "bursts": [{"at_s": %s, "for_s": %s, "factor": 0.15}],
                            "resend_share": 0.05, "resend_after_ms": [0, 800]},
                  "rules": {"count": 60, "hit_rate": 0.3, "change_every_s": [0.2, 2], "rules_per_change": [1, 8]},
-                 "cost": {"score_us": %s, "join_us": %s, "heavy_row_share": 0.02, "heavy_row_factor": 15},
+                 "cost": {"score_us": %s, "join_us": %s, "heavy_row_share": 0.02, "heavy_row_factor": 15%s},
                  "clients": {"count": %s},
                  "queries": [
                   {"class": "belt", "type": "screen", "scans_per_query": [1, %s], "deadline_ms": [200, 500]},
@@ -134,6 +137,7 @@ final class RandomWorkload {
                 RECOVERY_SECONDS - 1,
                 hasManyRows ? 10 : choose(random, 0, 50, 200),
                 hasManyRows ? 20 : choose(random, 0, 100, 400),
+                seed >= FIRST_ON_DEMAND_SEED ? drawOnDemandScorers() : "",
                 isExtended ? choose(random, 1, 4, 12) : 2,
                 choose(random, 1, 3, 10),
                 IntStream.range(0, random.nextInt(1, 12))
@@ -142,6 +146,16 @@ final class RandomWorkload {
                 LIVENESS_WINDOW,
                 livenessStart,
                 LIVENESS_SECONDS);
+    }
+
+    /** The rules on the first scorer change during the run, so rebases and recalls need scores that rows lack. */
+    private String drawOnDemandScorers() {
+        return String.format(
+                Locale.ROOT,
+                ", \"score_on_demand\": %b, \"second_scorer\": {\"score_us\": %s, \"needed_share\": %s}",
+                random.nextInt(4) > 0,
+                choose(random, 0, 20, 100),
+                choose(random, "0.01", "0.5", "1"));
     }
 
     private String drawFault() {

@@ -3,7 +3,6 @@ package io.shunt.simulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.api.Conditions;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.checker.CatalogOutage;
@@ -93,7 +92,8 @@ final class RecallDriver {
         controlHistory.forEachRemaining(controlEvents::add);
         var checker = new HistoryChecker(
                 new CheckerSettings(
-                        Map.of(Conditions.DEFAULT_SCORER, ScanGenerator.SCORER),
+                        generator.getScorers(),
+                        generator.getOnDemandScorers(),
                         ClientClocks.SINGLE_HOST,
                         Duration.ofHours(1),
                         Duration.ofMillis(1),

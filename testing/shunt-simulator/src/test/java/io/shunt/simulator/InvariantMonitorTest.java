@@ -24,7 +24,7 @@ class InvariantMonitorTest {
 
     @Test
     void acceptsSecondAttemptWithShippedScore() {
-        send(startTask(2).clearScorerIndexes().addScores(7));
+        send(startTask(2).clearScorerIndexes().addShippedScorerIndexes(0).addScores(7));
         assertThatNoException()
                 .isThrownBy(() -> send(startOutput(2).clearScores().clearScoredRowCount()));
     }
@@ -38,7 +38,8 @@ class InvariantMonitorTest {
 
     @Test
     void rejectsChangedCheckpoint() {
-        assertThatThrownBy(() -> send(startTask(2).addScores(8))).hasMessageContaining("ships score=8");
+        assertThatThrownBy(() -> send(startTask(2).addShippedScorerIndexes(0).addScores(8)))
+                .hasMessageContaining("ships score=8");
     }
 
     @Test

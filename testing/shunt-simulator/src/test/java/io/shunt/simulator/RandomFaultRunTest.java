@@ -24,7 +24,8 @@ class RandomFaultRunTest {
                         LongStream.range(
                                 RandomWorkload.FIRST_MULTI_LOOP_SEED, RandomWorkload.FIRST_MULTI_LOOP_SEED + 8),
                         LongStream.range(RandomWorkload.FIRST_PLACEMENT_SEED, RandomWorkload.FIRST_PLACEMENT_SEED + 10),
-                        LongStream.range(RandomWorkload.FIRST_REUSE_SEED, RandomWorkload.FIRST_REUSE_SEED + 12))
+                        LongStream.range(RandomWorkload.FIRST_REUSE_SEED, RandomWorkload.FIRST_REUSE_SEED + 12),
+                        LongStream.range(RandomWorkload.FIRST_ON_DEMAND_SEED, RandomWorkload.FIRST_ON_DEMAND_SEED + 10))
                 .flatMapToLong(seeds -> seeds);
     }
 

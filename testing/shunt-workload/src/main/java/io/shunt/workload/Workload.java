@@ -139,6 +139,7 @@ public record Workload(
      * @param scoreWaitNanos the time in which the scorer blocks without using CPU
      * @param usesScorerProcess whether the scorers run in child processes of the workers
      * @param scorerActivationNanos the ascending times at which the same stand-ins are activated under a new digest
+     * @param scoresOnDemand whether the first stand-in is {@code on_demand} too
      */
     public record Cost(
             long scoreNanos,
@@ -150,6 +151,7 @@ public record Workload(
             @Nullable PoisonRows poisonRows,
             @Nullable SecondScorer secondScorer,
             boolean usesScorerProcess,
+            boolean scoresOnDemand,
             List<Long> scorerActivationNanos) {}
 
     /** A further stand-in, on whose score the verdicts of only some scans depend. */

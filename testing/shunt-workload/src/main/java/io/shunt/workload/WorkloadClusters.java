@@ -31,12 +31,14 @@ public final class WorkloadClusters {
         }
         Workload.Cost cost = workload.cost();
         List<ScorerConfig> scorers = new ArrayList<>();
-        scorers.add(createStandIn(
-                Conditions.DEFAULT_SCORER, cost.scoreNanos(), cost.scoreWaitNanos(), cost.usesScorerProcess()));
+        ScorerConfig first = createStandIn(
+                Conditions.DEFAULT_SCORER, cost.scoreNanos(), cost.scoreWaitNanos(), cost.usesScorerProcess());
+        scorers.add(cost.scoresOnDemand() ? first.withEvaluation(ScorerConfig.Evaluation.ON_DEMAND) : first);
         SecondScorer second = cost.secondScorer();
         if (second != null) {
-            scorers.add(createStandIn(
-                    SecondScorer.NAME, second.scoreNanos(), second.waitNanos(), cost.usesScorerProcess()));
+            scorers.add(
+                    createStandIn(SecondScorer.NAME, second.scoreNanos(), second.waitNanos(), cost.usesScorerProcess())
+                            .withEvaluation(ScorerConfig.Evaluation.ON_DEMAND));
         }
         spec.setScorers(List.copyOf(scorers));
         cluster.cpuLimits().forEach((role, cores) -> spec.setCores(NodeRole.valueOf(role.name()), cores));
@@ -47,6 +49,12 @@ public final class WorkloadClusters {
         return workload.cost().secondScorer() == null
                 ? List.of(Conditions.DEFAULT_SCORER)
                 : List.of(Conditions.DEFAULT_SCORER, SecondScorer.NAME);
+    }
+
+    public static List<String> listOnDemandScorerNames(Workload workload) {
+        return listScorerNames(workload).stream()
+                .filter(name -> workload.cost().scoresOnDemand() || name.equals(SecondScorer.NAME))
+                .toList();
     }
 
     private static ScorerConfig createStandIn(String name, long costNanos, long waitNanos, boolean usesProcess) {

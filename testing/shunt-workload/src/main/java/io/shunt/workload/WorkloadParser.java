@@ -224,7 +224,7 @@ public final class WorkloadParser {
 
     private static Cost readCost(Fields fields) {
         fields.allow("score_us join_us heavy_row_share heavy_row_factor heavy_rows_by score_wait_us poison_rows"
-                + " second_scorer scorer_process scorer_activations_at_s");
+                + " second_scorer scorer_process score_on_demand scorer_activations_at_s");
         List<Long> activationNanos = fields.getList("scorer_activations_at_s", Fields::getNanos).stream()
                 .sorted()
                 .toList();
@@ -246,6 +246,7 @@ public final class WorkloadParser {
                         : null,
                 fields.has("second_scorer") ? readSecondScorer(fields.getObject("second_scorer")) : null,
                 fields.getBoolean("scorer_process"),
+                fields.getBoolean("score_on_demand"),
                 activationNanos);
     }
 

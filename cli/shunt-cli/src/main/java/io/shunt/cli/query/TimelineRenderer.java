@@ -44,6 +44,7 @@ public final class TimelineRenderer {
         }
         text.append("(- waiting, = replying, | replan; ROWS is committed/assigned)\n\n");
         explanation.revisions().forEach(revision -> appendRevision(text, revision));
+        text.append(PlanRenderer.renderPlans(explanation.plans()));
         return text.toString();
     }
 

@@ -117,7 +117,8 @@ class RecallIT {
         assertThat(selective.explanation().revisions())
                 .noneMatch(revision -> revision.reason().contains("delta filter"));
         assertThat(broad.explanation().revisions())
-                .anyMatch(revision -> revision.reason().contains("the delta filter moves to the coordinator"));
+                .anyMatch(revision ->
+                        revision.reason().contains("site of the delta filter: coordinator replaces replica"));
         assertThat(assertRecallIsExact(4, startRecall(4)).rows()).isEmpty();
     }
 

@@ -14,6 +14,7 @@ class TimelineRendererTest {
 
     @Test
     void drawsAReplacedAttemptAndItsSuccessor() {
+        var cost = new Explanation.Cost(500, 30, 200, 1_100);
         Explanation explanation = new Explanation(
                 "coordinator-0",
                 "Score -> RuleJoin",
@@ -26,7 +27,22 @@ class TimelineRendererTest {
                 List.of(
                         new Attempt(0, 0, "join", "rule-0", 3, 1, 0, 4, 20, 5, 3, 1, "superseded"),
                         new Attempt(1, 1, "join", "rule-1", 2, 2, 22, 30, 32, 4, 2, 2, "completed")),
-                new Explanation.Reuse(7, 5, 3, 1));
+                new Explanation.Reuse(7, 5, 3, 1),
+                List.of(new Explanation.PhysicalPlan(
+                        "coordinator-0",
+                        0,
+                        0,
+                        List.of("Score -> RuleJoin on join_pool"),
+                        cost,
+                        List.of(new Explanation.Choice(
+                                "order",
+                                new Explanation.Alternative("score_first", cost),
+                                List.of(new Explanation.Alternative("join_first", null)),
+                                "needed_share",
+                                1,
+                                0.9,
+                                1)),
+                        "needed_share=0.5")));
 
         assertThat(TimelineRenderer.renderTimeline(explanation)).isEqualTo("""
                 Plan: Score -> RuleJoin
@@ -42,6 +58,11 @@ class TimelineRendererTest {
                 Revision 1 at 20.0 ms, time: rule-0 is silent
                   move to rule-1
                   replaced attempts [0], kept 1 finished rows
+
+                Physical plan on coordinator-0 from 0.0 ms; a row takes 500 us of CPU, 30 us of waiting and 200 bytes
+                  Score -> RuleJoin on join_pool
+                  * order: score_first (cost 1100.0), not join_first (infeasible); needed_share=1.000, valid from 0.900 to 1.000
+                  Ended by: needed_share=0.5
                 """);
     }
 
@@ -51,8 +72,8 @@ class TimelineRendererTest {
                 .mapToObj(id -> new Attempt(id, 0, "read", "intake-" + id, 1, 1, 0, id, id, 1, 1, 1, "completed"))
                 .toList();
 
-        assertThat(TimelineRenderer.renderTimeline(
-                        new Explanation("c", "p", 400, 1, 200, List.of(INITIAL), attempts, Explanation.Reuse.NONE)))
+        assertThat(TimelineRenderer.renderTimeline(new Explanation(
+                        "c", "p", 400, 1, 200, List.of(INITIAL), attempts, Explanation.Reuse.NONE, List.of())))
                 .contains("intake-199", "188 more attempts")
                 .doesNotContain("intake-187");
     }

@@ -24,7 +24,41 @@ public final class TraceCodec {
                         trace.getReuse().getCachedRowCount(),
                         trace.getReuse().getRebasedRowCount(),
                         trace.getReuse().getSharedRowCount(),
-                        trace.getReuse().getScoreHitCount()));
+                        trace.getReuse().getScoreHitCount()),
+                trace.getPlansList().stream().map(TraceCodec::decodePlan).toList());
+    }
+
+    private static Explanation.PhysicalPlan decodePlan(QueryTrace.Plan plan) {
+        return new Explanation.PhysicalPlan(
+                plan.getCoordinator(),
+                plan.getAtMs(),
+                plan.getRevision(),
+                List.copyOf(plan.getFragmentsList()),
+                decodeCost(plan.getCost()),
+                plan.getChoicesList().stream().map(TraceCodec::decodeChoice).toList(),
+                plan.getEndedBy());
+    }
+
+    private static Explanation.Choice decodeChoice(QueryTrace.Choice choice) {
+        return new Explanation.Choice(
+                choice.getSubject(),
+                decodeAlternative(choice.getChosen()),
+                choice.getRejectedList().stream()
+                        .map(TraceCodec::decodeAlternative)
+                        .toList(),
+                choice.getStatistic(),
+                choice.getEstimate(),
+                choice.getValidFrom(),
+                choice.getValidTo());
+    }
+
+    private static Explanation.Alternative decodeAlternative(QueryTrace.Alternative alternative) {
+        return new Explanation.Alternative(
+                alternative.getName(), alternative.hasCost() ? decodeCost(alternative.getCost()) : null);
+    }
+
+    private static Explanation.Cost decodeCost(QueryTrace.Cost cost) {
+        return new Explanation.Cost(cost.getCpuUs(), cost.getWaitUs(), cost.getBytes(), cost.getTotalUs());
     }
 
     private static Explanation.Revision decodeRevision(int index, QueryTrace.Revision revision) {

@@ -1,23 +1,38 @@
 package io.shunt.query.cost;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
+import io.shunt.query.plan.Site;
+import io.shunt.query.plan.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Everything that one coordinator has learned about workers and rows, and the one objective that decides fusion and
- * batch size: the predicted wall time, plus the worker time that rows and packets take at the price of their pool.
+ * Everything that one coordinator has learned about workers, operators and rows. One objective decides plans and
+ * batch sizes: the predicted wall time, plus the worker time that rows and packets take at the price of their pool.
  */
 public final class CostModel {
+    /** The assumed CPU time of encoding, copying and parsing one byte of a message, at both ends. */
+    static final double CPU_NANOS_PER_BYTE = 5;
+
+    /** It leaves time for a second attempt and for the join. */
+    private static final double MAX_INTAKE_SLACK_SHARE = 0.45;
+
     private final SchedulerConfig config;
-    private final RowCostModel scoreCosts = new RowCostModel();
+    /** By scorer index. */
+    private final List<ScorerModel> scorers = new ArrayList<>();
+
     private final RowCostModel joinCosts = new RowCostModel();
     private final NodePool intakePool = new NodePool();
     private final NodePool joinPool = new NodePool();
 
     private double workerShare = 1;
-    private long scoreWaitNanos;
+    private double rowBytes = 200;
+    // The scorers of the query that was planned last.
+    private ScorerSet alwaysScorers = ScorerSet.NONE;
+    private ScorerSet onDemandScorers = ScorerSet.NONE;
 
     public CostModel(SchedulerConfig config) {
         this.config = config;
@@ -47,38 +62,102 @@ public final class CostModel {
     public void refresh() {
         intakePool.refresh();
         joinPool.refresh();
+        for (int index = 0; index < scorers.size(); index++) {
+            long waitNanos = computeMedianWaitNanos(index);
+            // A worker's window covers a shorter wait.
+            scorers.get(index).setWaitNanos(2 * waitNanos > config.maxBatchNanos ? waitNanos : 0);
+        }
+    }
+
+    private long computeMedianWaitNanos(int scorerIndex) {
         long[] waitNanos = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
-                .flatMapToLong(node ->
-                        node.getLoad().getScorersList().stream()
-                                .mapToLong(ScorerStatistics::getWaitNanos)
-                                .max()
-                                .stream())
+                .flatMap(node -> node.getLoad().getScorersList().stream())
+                .filter(statistics -> statistics.getScorerIndex() == scorerIndex)
+                .mapToLong(ScorerStatistics::getWaitNanos)
                 .sorted()
                 .toArray();
-        long medianNanos = waitNanos.length == 0 ? 0 : waitNanos[(waitNanos.length - 1) / 2];
-        // A worker's window covers a shorter wait.
-        scoreWaitNanos = 2 * medianNanos > config.maxBatchNanos ? medianNanos : 0;
+        return waitNanos.length == 0 ? 0 : waitNanos[(waitNanos.length - 1) / 2];
     }
 
-    /** Returns for how long a batch waits for its scorers on most workers, whatever its size, or 0 if that is short. Other batches run meanwhile. */
+    /** Sets the scorers of the queries to come, for predictions that concern a whole lane. */
+    void setScorers(Snapshot snapshot) {
+        alwaysScorers = snapshot.computeAlwaysScorers();
+        onDemandScorers = snapshot.onDemandScorers();
+    }
+
+    /** Returns for how long a batch waits for {@code batchScorers} on most workers, whatever its size, or 0 if that is short. Other batches run meanwhile. */
+    public long getScoreWaitNanos(ScorerSet batchScorers) {
+        long waitNanos = 0;
+        for (int position = 0; position < batchScorers.size(); position++) {
+            waitNanos =
+                    Math.max(waitNanos, getScorer(batchScorers.get(position)).getWaitNanos());
+        }
+        return waitNanos;
+    }
+
+    /** Returns the longest wait of any scorer. */
     public long getScoreWaitNanos() {
-        return scoreWaitNanos;
+        return getScoreWaitNanos(alwaysScorers.plus(onDemandScorers));
     }
 
-    /** Predicts the time that a row takes of all workers together, in the join or in scorers that wait. */
+    /** Predicts the time that a row takes of all workers together, in the join or in scoring, whichever is scarcer. */
     public double predictBottleneckRowNanos() {
         double joinNanos = joinPool.predictDrainNanos(new Work(0, joinCosts.getMeanCpuNanos()));
-        var scoring = new Work(scoreCosts.getMeanCpuNanos(), 0);
-        return scoreWaitNanos == 0
-                ? joinNanos
-                : Math.max(
-                        joinNanos,
-                        1 / (1 / intakePool.predictDrainNanos(scoring) + 1 / joinPool.predictDrainNanos(scoring)));
+        var scoring = new Work(predictNeededScoreNanos(), 0);
+        return Math.max(
+                joinNanos, 1 / (1 / intakePool.predictDrainNanos(scoring) + 1 / joinPool.predictDrainNanos(scoring)));
     }
 
-    /** Returns the cost of one call of a scorer. */
-    public RowCostModel getScoreCosts() {
-        return scoreCosts;
+    /** Predicts the CPU time of the scores that a row needs. */
+    public double predictNeededScoreNanos() {
+        double cpuNanos = sumMeanScoreNanos(alwaysScorers);
+        for (int position = 0; position < onDemandScorers.size(); position++) {
+            ScorerModel scorer = getScorer(onDemandScorers.get(position));
+            cpuNanos += scorer.getNeededShare() * scorer.getCosts().getMeanCpuNanos();
+        }
+        return cpuNanos;
+    }
+
+    public ScorerModel getScorer(int scorerIndex) {
+        while (scorers.size() <= scorerIndex) {
+            scorers.add(new ScorerModel());
+        }
+        return scorers.get(scorerIndex);
+    }
+
+    /** Returns the mean CPU time of one call of each of {@code rowScorers}. */
+    public double sumMeanScoreNanos(ScorerSet rowScorers) {
+        double cpuNanos = 0;
+        for (int position = 0; position < rowScorers.size(); position++) {
+            cpuNanos += getScorer(rowScorers.get(position)).getCosts().getMeanCpuNanos();
+        }
+        return cpuNanos;
+    }
+
+    /** Like {@link #sumMeanScoreNanos}, for a row of one stream. */
+    public float estimateScoreNanos(ScorerSet rowScorers, int streamHash) {
+        float cpuNanos = 0;
+        for (int position = 0; position < rowScorers.size(); position++) {
+            cpuNanos += getScorer(rowScorers.get(position)).getCosts().estimateCpuNanos(streamHash);
+        }
+        return cpuNanos;
+    }
+
+    public void recordRowBytes(int byteCount) {
+        rowBytes = Estimates.updateSlow(rowBytes, byteCount);
+    }
+
+    double getRowBytes() {
+        return rowBytes;
+    }
+
+    SchedulerConfig getConfig() {
+        return config;
+    }
+
+    /** Returns the workers of {@code site}. Replicas are intake nodes. */
+    public NodePool getPool(Site site) {
+        return site == Site.JOIN_POOL ? joinPool : intakePool;
     }
 
     public RowCostModel getJoinCosts() {
@@ -104,37 +183,29 @@ public final class CostModel {
      * b, and take work / b exchanges, so the sum of both costs is least at a square root.
      */
     public double computeBatchNanos(NodePool pool, Work work, long maxBatchNanos) {
-        double bestNanos = Math.sqrt(getExchangeCost(pool) * pool.predictRunNanos(work));
+        return computeBatchNanos(pool, computePrice(pool.getUtilization()), work, maxBatchNanos);
+    }
+
+    double computeBatchNanos(NodePool pool, double price, Work work, long maxBatchNanos) {
+        double bestNanos = Math.sqrt(price * predictExchangeNanos(pool) * pool.predictRunNanos(work));
         return Math.min(Math.max(bestNanos, pool.predictDrainNanos(work)), (double) maxBatchNanos);
     }
 
     /**
-     * Returns whether to ship rows to an intake node for {@code scoring}, instead of fusing it with their join. No batch is
-     * smaller than the first row, whose scoring takes {@code rowCpuNanos}.
+     * Returns whether a row whose scoring takes {@code rowCpuNanos} should leave its planned intake pool for a join worker,
+     * because it would take longer there and leave no time for a replacement.
      */
-    public boolean prefersIntake(Work scoring, double rowCpuNanos, long slackNanos, long maxBatchNanos) {
-        double batchShare = Math.min(
-                1,
-                Math.max(
-                        rowCpuNanos / scoring.scoreNanos(),
-                        computeBatchNanos(intakePool, scoring, maxBatchNanos) / intakePool.predictRunNanos(scoring)));
-        Work batch = scoring.multiply(batchShare);
-        double hopNanos = intakePool.getRoundTripNanos() + config.tickNanos;
-        return computeCost(intakePool, batch, hopNanos, slackNanos) + getExchangeCost(intakePool)
-                < computeCost(joinPool, batch, 0, slackNanos);
+    public boolean isTooUrgentForIntake(double rowCpuNanos, long slackNanos) {
+        var work = new Work(rowCpuNanos, 0);
+        double intakeNanos = intakePool.getRoundTripNanos() + config.tickNanos + intakePool.predictRunNanos(work);
+        return intakeNanos > MAX_INTAKE_SLACK_SHARE * slackNanos && intakeNanos > joinPool.predictRunNanos(work);
     }
 
-    /** Returns whether a replica should score the rows that it reads, which takes no further exchange. */
-    public boolean prefersScoringAtReplica(long slackNanos) {
-        var row = new Work(scoreCosts.getMeanCpuNanos(), 0);
-        return computeCost(intakePool, row, 0, slackNanos) <= computeCost(joinPool, row, 0, slackNanos);
-    }
-
-    /** Returns whether a full batch of scoring takes more CPU time than its exchange, or needs every worker's concurrency. */
-    public boolean isScoringWorthAnExchange() {
-        return scoreWaitNanos > 0
-                || scoreCosts.getMeanCpuNanos() * config.maxBatchRowCount
-                        > getPrice(intakePool) * config.exchangeCpuNanos;
+    /** Returns whether a full batch for {@code batchScorers} takes more CPU time than its exchange, or needs every worker's concurrency. */
+    public boolean exceedsExchangeCost(ScorerSet batchScorers) {
+        return getScoreWaitNanos(batchScorers) > 0
+                || sumMeanScoreNanos(batchScorers) * config.maxBatchRowCount
+                        > computePrice(intakePool.getUtilization()) * config.exchangeCpuNanos;
     }
 
     /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */
@@ -151,25 +222,23 @@ public final class CostModel {
         return droppedCount > 0 && 2 * droppedCount >= usableCount;
     }
 
-    public boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
-        return intakePool.hasWorkingScorer(scorerDigest, nowNanos) || joinPool.hasWorkingScorer(scorerDigest, nowNanos);
-    }
-
-    private double computeCost(NodePool pool, Work work, double hopNanos, long slackNanos) {
-        double runNanos = pool.predictRunNanos(work);
-        // A delay weighs more as it approaches half of the slack, after which no replacement could finish.
-        double urgency = 1 / Math.max(1e-3, 1 - 2 * (hopNanos + runNanos) / Math.max(1, slackNanos));
-        return urgency * (hopNanos + runNanos) + getPrice(pool) * runNanos;
+    public boolean hasWorkingScorers(long scorerDigest, ScorerSet taskScorers, long nowNanos) {
+        return intakePool.hasWorkingScorers(scorerDigest, taskScorers, nowNanos)
+                || joinPool.hasWorkingScorers(scorerDigest, taskScorers, nowNanos);
     }
 
     /** Returns the delay that one exchange with a worker of {@code pool} is worth. */
     public double getExchangeCost(NodePool pool) {
-        return getPrice(pool) * pool.predictRunNanos(new Work(0, (double) config.exchangeCpuNanos));
+        return computePrice(pool.getUtilization()) * predictExchangeNanos(pool);
+    }
+
+    private double predictExchangeNanos(NodePool pool) {
+        return pool.predictRunNanos(new Work(0, (double) config.exchangeCpuNanos));
     }
 
     /** Returns the delay that one unit of a worker's time adds for all queries together, as in an M/M/1 queue. */
-    private double getPrice(NodePool pool) {
-        double idleShare = 1 - Math.min(config.maxPricedUtilization, pool.getUtilization());
+    double computePrice(double utilization) {
+        double idleShare = 1 - Math.min(config.maxPricedUtilization, utilization);
         return 1 / (idleShare * idleShare);
     }
 }

@@ -10,6 +10,9 @@ public final class Estimates {
     /** The weight of a sample of all of them. */
     private static final double SLOW_GAIN = 1.0 / 16;
 
+    /** The weight of one row in a selectivity. Near 0.9 the estimate then has a standard deviation of 0.02. */
+    private static final double SHARE_GAIN = 1.0 / 128;
+
     private Estimates() {}
 
     public static double updateFast(double estimate, double sample) {
@@ -18,5 +21,10 @@ public final class Estimates {
 
     public static double updateSlow(double estimate, double sample) {
         return estimate + (sample - estimate) * SLOW_GAIN;
+    }
+
+    /** Updates the estimated share of the rows that have some property. */
+    public static double updateShare(double estimate, boolean hasProperty) {
+        return estimate + ((hasProperty ? 1 : 0) - estimate) * SHARE_GAIN;
     }
 }

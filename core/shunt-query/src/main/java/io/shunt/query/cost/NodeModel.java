@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.WorkerLoad;
 import java.util.ArrayList;
@@ -34,7 +35,9 @@ public final class NodeModel {
 
     private double roundTripNanos = MILLISECONDS.toNanos(1);
     private long faultyScorerDigest;
+    private ScorerSet faultyScorers = ScorerSet.NONE;
     private long scorerFaultEndNanos;
+    private ScorerSet pausedScorers = ScorerSet.NONE;
     private long scorerPauseEndNanos;
     private long readRefusalEndNanos;
     private boolean suspect;
@@ -144,23 +147,26 @@ public final class NodeModel {
                         : age < 0 || (load.getRuleVersionMask() >>> age & 1) == 0);
     }
 
-    public void recordScorerFault(long scorerDigest, long nowNanos) {
+    public void recordScorerFault(long scorerDigest, ScorerSet scorers, long nowNanos) {
+        faultyScorers = hasScorerFault(nowNanos) ? faultyScorers.plus(scorers) : scorers;
         faultyScorerDigest = scorerDigest;
         scorerFaultEndNanos = nowNanos + FAULT_MEMORY_NANOS;
     }
 
-    /** Records that the node's scorers are restarting or stalled. */
-    public void recordScorerPause(long nowNanos) {
+    /** Records that the node's processes for {@code scorers} are restarting or stalled. */
+    public void recordScorerPause(ScorerSet scorers, long nowNanos) {
+        pausedScorers = nowNanos < scorerPauseEndNanos ? pausedScorers.plus(scorers) : scorers;
         scorerPauseEndNanos = nowNanos + SCORER_PAUSE_NANOS;
     }
 
-    public boolean canScore(long scorerDigest, long nowNanos) {
-        return nowNanos >= scorerPauseEndNanos && hasWorkingScorer(scorerDigest, nowNanos);
+    public boolean canScore(long scorerDigest, ScorerSet scorers, long nowNanos) {
+        return (nowNanos >= scorerPauseEndNanos || !pausedScorers.containsAny(scorers))
+                && hasWorkingScorers(scorerDigest, scorers, nowNanos);
     }
 
     /** Unlike {@link #canScore}, it holds during a pause, for whose end rows can wait. */
-    public boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
-        return nowNanos >= scorerFaultEndNanos || scorerDigest != faultyScorerDigest;
+    public boolean hasWorkingScorers(long scorerDigest, ScorerSet scorers, long nowNanos) {
+        return !hasScorerFault(nowNanos) || scorerDigest != faultyScorerDigest || !faultyScorers.containsAny(scorers);
     }
 
     public void recordReadRefusal(long nowNanos) {

@@ -1,5 +1,6 @@
 package io.shunt.query.cost;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.WorkerLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,9 +155,9 @@ public final class NodePool {
         return allNodes;
     }
 
-    boolean hasWorkingScorer(long scorerDigest, long nowNanos) {
+    boolean hasWorkingScorers(long scorerDigest, ScorerSet taskScorers, long nowNanos) {
         for (NodeModel node : nodes) {
-            if (node.isUsable() && node.hasWorkingScorer(scorerDigest, nowNanos)) {
+            if (node.isUsable() && node.hasWorkingScorers(scorerDigest, taskScorers, nowNanos)) {
                 return true;
             }
         }

@@ -1,21 +1,27 @@
 package io.shunt.query.plan;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.Task;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Consecutive operators of a plan that one node runs fused, with no checkpoint between them. */
-public record Fragment(List<PlanNode> operators) {
+/**
+ * Operators of a plan that one node runs fused, with no checkpoint between them.
+ *
+ * @param scorers those of the {@link PlanNode.Score} operators
+ */
+public record Fragment(List<PlanNode> operators, ScorerSet scorers) {
+    /** For operators without a scorer. */
+    public Fragment(List<PlanNode> operators) {
+        this(operators, ScorerSet.NONE);
+    }
+
     public boolean hasJoin() {
         return operators.getLast() instanceof PlanNode.RuleJoin;
     }
 
     public int getScorerCount() {
-        int count = 0;
-        for (int index = 0; index < operators.size(); index++) {
-            count += operators.get(index) instanceof PlanNode.Score ? 1 : 0;
-        }
-        return count;
+        return scorers.size();
     }
 
     /** Returns a task with these operators, to which the caller adds the input. */

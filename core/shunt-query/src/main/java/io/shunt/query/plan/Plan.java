@@ -1,17 +1,18 @@
 package io.shunt.query.plan;
 
+import io.shunt.protocol.ScorerSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A validated tree of operators. Immutable, so queries can share one. */
+/** A logical plan: a validated tree of operators, which a {@link PhysicalPlan} orders and places. Immutable, so queries can share one. */
 public final class Plan {
     private final Snapshot snapshot;
     private final PlanNode.Aggregate root;
     /** From the leaf to the root. */
     private final List<PlanNode> operators = new ArrayList<>();
 
-    private final List<Stage> stages;
+    private final ScorerSet alwaysScorers;
 
     /** Throws {@link IllegalStateException} if {@link PlanValidator} rejects the tree. */
     public Plan(PlanNode.Aggregate root, Snapshot snapshot) {
@@ -21,13 +22,7 @@ public final class Plan {
             operators.addFirst(node);
         }
         PlanValidator.validate(operators, snapshot);
-        List<Stage> foundStages = new ArrayList<>();
-        for (PlanNode node : operators) {
-            if (node instanceof PlanNode.Score || node instanceof PlanNode.RuleJoin) {
-                foundStages.add(new Stage(foundStages.size(), node));
-            }
-        }
-        stages = List.copyOf(foundStages);
+        alwaysScorers = snapshot.computeAlwaysScorers();
     }
 
     public Snapshot getSnapshot() {
@@ -42,19 +37,41 @@ public final class Plan {
         return operators.getFirst();
     }
 
-    public List<Stage> getStages() {
-        return stages;
+    public ScorerSet getAlwaysScorers() {
+        return alwaysScorers;
     }
 
-    /** Returns the fragment that runs the stages from {@code fromIndex} to {@code toIndex}, exclusive, on shipped rows. */
-    public Fragment createFragment(int fromIndex, int toIndex) {
-        int offset = operators.size() - 1 - stages.size();
-        return new Fragment(operators.subList(offset + fromIndex, offset + toIndex));
+    /** Returns whether the rows come in pages from replicas. A screen has none, and a recall reads slices. */
+    public boolean canScoreAtReplica() {
+        return getLeaf() instanceof PlanNode.QuorumScan && !(operators.get(1) instanceof PlanNode.DeltaFilter);
     }
 
-    /** Returns the fragment in which a replica reads and filters its rows, and runs the first {@code stageCount} stages. */
-    public Fragment createReadFragment(int stageCount) {
-        return new Fragment(operators.subList(0, operators.size() - 1 - stages.size() + stageCount));
+    /** Returns the fragment that runs {@code scorers} on shipped rows, and then the join if {@code joins}. */
+    public Fragment createFragment(ScorerSet scorers, boolean joins) {
+        List<PlanNode> selected = new ArrayList<>(scorers.size() + 1);
+        addScoreOperators(scorers, selected);
+        if (joins) {
+            selected.add(root.source());
+        }
+        return new Fragment(selected, scorers);
+    }
+
+    /** Returns the fragment in which a replica reads and filters its rows, and runs {@code scorers} on them. */
+    public Fragment createReadFragment(ScorerSet scorers) {
+        List<PlanNode> selected = new ArrayList<>(operators.subList(0, getFirstScoreIndex()));
+        addScoreOperators(scorers, selected);
+        return new Fragment(selected, scorers);
+    }
+
+    private void addScoreOperators(ScorerSet scorers, List<PlanNode> target) {
+        for (int position = 0; position < scorers.size(); position++) {
+            target.add(operators.get(getFirstScoreIndex() + scorers.get(position)));
+        }
+    }
+
+    /** The scorers precede the join and the aggregate. */
+    private int getFirstScoreIndex() {
+        return operators.size() - 2 - snapshot.scorerNames().size();
     }
 
     @Override

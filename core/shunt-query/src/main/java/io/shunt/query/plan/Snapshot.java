@@ -35,4 +35,9 @@ public record Snapshot(
                 part.getScorerNamesList(),
                 new ScorerSet(part.getOnDemandScorerIndexesList()));
     }
+
+    /** Returns the scorers that every row needs. */
+    public ScorerSet computeAlwaysScorers() {
+        return ScorerSet.ofFirst(scorerNames.size()).minus(onDemandScorers);
+    }
 }

@@ -26,10 +26,11 @@ public final class TimeRule implements ReplanRule {
             case RETURNED -> "was too slow to finish the task in the planned time";
             case RUNNING ->
                 isAtRisk(task, nowNanos) && trySpendBudget(task, nowNanos)
-                        ? "has taken %d ms, and %d ms remain"
+                        ? "has taken %d ms, and %d ms remain; staying costs that time again, and moving %d ms"
                                 .formatted(
                                         task.getElapsedNanos(nowNanos) / 1_000_000,
-                                        task.getSlackNanos(nowNanos) / 1_000_000)
+                                        task.getSlackNanos(nowNanos) / 1_000_000,
+                                        estimateMoveNanos(task) / 1_000_000)
                         : null;
             case REJECTED, COMPLETED, CANCELLED -> null;
         };
@@ -44,13 +45,18 @@ public final class TimeRule implements ReplanRule {
     }
 
     private boolean isAtRisk(TaskStatus task, long nowNanos) {
-        long elapsedNanos = task.getElapsedNanos(nowNanos);
-        // A busy node's tasks are often somewhat late, and their copies would take capacity when it is shortest.
-        double utilization = task.getNode().getLoad().getUtilization();
+        // Latencies have a heavy tail, so a late task is expected to take as long again.
+        long stayNanos = task.getElapsedNanos(nowNanos);
         // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
-        return elapsedNanos > (1 + utilization * utilization) * task.getUsualLatencyNanos()
-                && elapsedNanos > 2 * config.getStepNanos(elapsedNanos + task.getSlackNanos(nowNanos))
+        return stayNanos > estimateMoveNanos(task)
+                && stayNanos > 2 * config.getStepNanos(stayNanos + task.getSlackNanos(nowNanos))
                 && !task.isPart();
+    }
+
+    /** Returns the latency of a copy, plus the delay that it adds to other tasks, which grows with the utilization. */
+    private static long estimateMoveNanos(TaskStatus task) {
+        double utilization = task.getNode().getLoad().getUtilization();
+        return (long) ((1 + utilization * utilization) * task.getUsualLatencyNanos());
     }
 
     private double getCostNanos(TaskStatus task) {

@@ -1,4 +1,4 @@
-/** The decision to replace a running task. Each trigger has one rule. */
+/** Decides when a running query changes its plan or moves a task. */
 @NullMarked
 package io.shunt.query.replan;
 

@@ -91,11 +91,14 @@ final class RebaseBatch<R> {
             costFactorSum += scan.getCostFactor();
             int[] scores = cachedResults.get(rowIndex).scores();
             VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
-            List<DeltaIndex.Form> forms = index.findForms(scan, scores);
-            DeltaIndex.CountedMatch match = forms.isEmpty()
-                    ? verdict.match()
-                    : verdict.match().translate(forms, verdict.snapshot().ruleVersion(), target.ruleVersion());
-            results.add(RowResult.create(scores, target, match));
+            DeltaIndex.CountedMatch match = index.rebaseMatch(
+                    verdict.match(),
+                    scan,
+                    scores,
+                    target.onDemandScorers(),
+                    verdict.snapshot().ruleVersion(),
+                    target.ruleVersion());
+            results.add(match == null ? new RowResult(scores, null) : RowResult.create(scores, target, match));
         }
         reuse.deltas.service.burnJoinCost(costFactorSum * delta.getCatalogShare());
         return results;

@@ -24,12 +24,6 @@ public final class ResultReuse {
     /** The predictions follow about this many recent rows of sweeps, which is one or two parts. */
     private static final double RECENT_ROW_COUNT = 256;
 
-    /**
-     * A replica scores the rows that it reads before the coordinator has seen their keys. That saves a hop, which is worth
-     * scoring up to this share of the rows twice.
-     */
-    private static final double MAX_RESCORED_SHARE = 0.25;
-
     final boolean isEnabled;
     final EventLoop loop;
     final SchedulerConfig config;
@@ -74,8 +68,8 @@ public final class ResultReuse {
         return new ReuseSession<>(this, pipeline, lane);
     }
 
-    boolean expectsScoreHits() {
-        return !cache.isEmpty() && scoreHitShare > MAX_RESCORED_SHARE;
+    double getScoreHitShare() {
+        return cache.isEmpty() ? 0 : scoreHitShare;
     }
 
     double getJoinShare() {

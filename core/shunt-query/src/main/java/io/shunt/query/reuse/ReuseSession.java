@@ -52,9 +52,14 @@ public final class ReuseSession<R> {
         this.lane = lane;
     }
 
-    /** Returns whether so many of this sweep's rows probably have scores here that replicas should not score them. */
-    public boolean expectsScoreHits() {
-        return reuse.expectsScoreHits();
+    /** Returns whether this pipeline takes results from other queries. */
+    public boolean looksUpRows() {
+        return reuse.isEnabled && lane == Lane.SWEEP;
+    }
+
+    /** Predicts the share of a sweep's rows that have scores here. */
+    public double predictScoreHitShare() {
+        return reuse.getScoreHitShare();
     }
 
     /** Predicts the share of this pipeline's rows that workers must join for it. */
@@ -121,7 +126,7 @@ public final class ReuseSession<R> {
                 scoreHitCount++;
                 reuse.scoreHitCount.increment();
             }
-            pipeline.skipScoring(row, result.scores());
+            pipeline.skipScoring(row, result.scores(), result.listOnDemandScorers());
         } else if (pipeline.isParked(row)) {
             pipeline.resumeRow(row);
         }

@@ -2,6 +2,7 @@ package io.shunt.query.reuse;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 
@@ -16,7 +17,7 @@ public interface ReusingPipeline<R> {
 
     ByteString getPayload(R row);
 
-    /** Returns whether the row needs only its join. */
+    /** Returns whether the row has the score of every {@code always} scorer. */
     boolean isScored(R row);
 
     /** Returns the row's own array, which later stages may modify. */
@@ -33,8 +34,8 @@ public interface ReusingPipeline<R> {
     /** Has the pipeline compute a parked row itself. */
     void resumeRow(R row);
 
-    /** Queues a new or parked row for its join, with those of {@code scores} that it lacks. */
-    void skipScoring(R row, int[] scores);
+    /** Queues a new or parked row with those of {@code scores} that it lacks. They are valid for the {@code always} scorers and {@code onDemandScorers}. */
+    void skipScoring(R row, int[] scores, ScorerSet onDemandScorers);
 
     /** Finishes a new or parked row. {@code match} was computed from {@code scores} under {@link #getSnapshot}. */
     void finishRow(R row, int[] scores, DeltaIndex.CountedMatch match);

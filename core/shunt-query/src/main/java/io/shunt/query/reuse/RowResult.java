@@ -1,5 +1,6 @@
 package io.shunt.query.reuse;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import org.jspecify.annotations.Nullable;
@@ -17,5 +18,10 @@ record RowResult(int[] scores, @Nullable VersionedMatch verdict) {
         return new RowResult(
                 scores,
                 match.match().ruleIds().size() > MAX_RULE_ID_COUNT ? null : new VersionedMatch(snapshot, match));
+    }
+
+    /** Returns the {@code on_demand} scorers for which {@link #scores} is valid: those that the verdict needed. */
+    ScorerSet listOnDemandScorers() {
+        return verdict == null ? ScorerSet.NONE : verdict.match().demand().scorers();
     }
 }

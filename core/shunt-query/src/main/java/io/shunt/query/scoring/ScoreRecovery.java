@@ -3,6 +3,7 @@ package io.shunt.query.scoring;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
@@ -120,6 +121,7 @@ public final class ScoreRecovery implements Component {
     private final class Recovery implements Cancellable {
         private final long id = loop.random().nextLong();
         private final UnscoredRow row;
+        private final ScorerSet scorers;
         private final long deadlineNanos;
         private final long timeoutNanos;
         private final Listener listener;
@@ -138,6 +140,7 @@ public final class ScoreRecovery implements Component {
 
         Recovery(UnscoredRow row, long deadlineNanos, Listener listener) {
             this.row = row;
+            this.scorers = new ScorerSet(row.stage().scorerIndexes());
             this.deadlineNanos = deadlineNanos;
             this.timeoutNanos = deadlineNanos - loop.nanoTime();
             this.listener = listener;
@@ -169,7 +172,7 @@ public final class ScoreRecovery implements Component {
         void onReply(String workerId, ScoreReply reply) {
             if (!reply.hasFailure()) {
                 cancel();
-                setSuspected(false);
+                setSuspected(scorers, false);
                 listener.onScores(
                         reply.getScoresList().stream()
                                 .mapToInt(Integer::intValue)
@@ -199,7 +202,7 @@ public final class ScoreRecovery implements Component {
             if (isSuspected
                     || hasCause(failure, ScoreFailure.Cause.FATAL)
                     || (isIsolated && hasCause(failure, ScoreFailure.Cause.OVERDUE))) {
-                setSuspected(true);
+                setSuspected(ScorerSet.of(failure.getScorerIndex()), true);
             }
             // The worker of a suspected row may continue with its standby process.
             if (!countsAgainstRow(failure) && !isSuspected) {
@@ -207,9 +210,9 @@ public final class ScoreRecovery implements Component {
                         .filter(worker -> worker.getId().equals(workerId))
                         .forEach(worker -> {
                             if (isPaused) {
-                                worker.recordScorerPause(loop.nanoTime());
+                                worker.recordScorerPause(scorers, loop.nanoTime());
                             } else {
-                                worker.recordScorerFault(row.stage().scorerDigest(), loop.nanoTime());
+                                worker.recordScorerFault(row.stage().scorerDigest(), scorers, loop.nanoTime());
                             }
                         });
             }
@@ -223,19 +226,20 @@ public final class ScoreRecovery implements Component {
         }
 
         /** Tells every worker of a change, because other event loops and coordinators may send them the row too. */
-        private void setSuspected(boolean isSuspected) {
-            if (suspectedRows.containsRow(row.key()) != isSuspected) {
-                ExecutionMessage.Builder message = ExecutionMessage.newBuilder()
-                        .setRowSuspicion(RowSuspicion.newBuilder()
-                                .setPayloadHash(row.payload().hashCode())
-                                .setIsSuspected(isSuspected));
-                model.listWorkers().forEach(worker -> sendMessage(worker.getId(), message));
+        private void setSuspected(ScorerSet changedScorers, boolean isSuspected) {
+            ScorerSet previous = suspectedRows.findScorers(row.key());
+            for (int scorerIndex : changedScorers.indexes()) {
+                if (previous.contains(scorerIndex) != isSuspected) {
+                    ExecutionMessage.Builder message = ExecutionMessage.newBuilder()
+                            .setRowSuspicion(RowSuspicion.newBuilder()
+                                    .setPayloadHash(row.payload().hashCode())
+                                    .setScorerIndex(scorerIndex)
+                                    .setIsSuspected(isSuspected));
+                    model.listWorkers().forEach(worker -> sendMessage(worker.getId(), message));
+                }
             }
-            if (isSuspected) {
-                suspectedRows.addRow(row.key());
-            } else {
-                suspectedRows.removeRow(row.key());
-            }
+            suspectedRows.setScorers(
+                    row.key(), isSuspected ? previous.plus(changedScorers) : previous.minus(changedScorers));
         }
 
         private void tryNextWorker() {
@@ -248,7 +252,7 @@ public final class ScoreRecovery implements Component {
             NodeModel worker = isAtLimit ? null : chooseWorker();
             if (worker != null) {
                 String workerId = worker.getId();
-                if (!worker.hasWorkingScorer(row.stage().scorerDigest(), loop.nanoTime())) {
+                if (!worker.hasWorkingScorers(row.stage().scorerDigest(), scorers, loop.nanoTime())) {
                     lastResortIds.add(workerId);
                 }
                 failureByWorkerId.put(workerId, null);
@@ -283,7 +287,7 @@ public final class ScoreRecovery implements Component {
         }
 
         private boolean canScore(NodeModel worker) {
-            return worker.canScore(row.stage().scorerDigest(), loop.nanoTime());
+            return worker.canScore(row.stage().scorerDigest(), scorers, loop.nanoTime());
         }
 
         /** Asks the workers that may still score the row. The request attaches to an overdue call, and gets its outcome. */

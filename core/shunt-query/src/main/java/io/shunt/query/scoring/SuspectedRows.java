@@ -3,6 +3,7 @@ package io.shunt.query.scoring;
 import static java.util.concurrent.TimeUnit.HOURS;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -15,31 +16,36 @@ public final class SuspectedRows {
     private final EventLoop loop;
 
     /** In order of expiry. */
-    private final SequencedMap<RowKey, Long> expiryNanosByKey = new LinkedHashMap<>();
+    private final SequencedMap<RowKey, Entry> entries = new LinkedHashMap<>();
+
+    private record Entry(ScorerSet scorers, long expiryNanos) {}
 
     SuspectedRows(EventLoop loop) {
         this.loop = loop;
     }
 
-    void addRow(RowKey key) {
-        expiryNanosByKey.putLast(key, loop.nanoTime() + DURATION_NANOS);
-        if (expiryNanosByKey.size() > MAX_ROW_COUNT) {
-            expiryNanosByKey.pollFirstEntry();
+    /** Replaces the scorers whose processes the row may harm. */
+    void setScorers(RowKey key, ScorerSet scorers) {
+        if (scorers.isEmpty()) {
+            entries.remove(key);
+            return;
+        }
+        entries.putLast(key, new Entry(scorers, loop.nanoTime() + DURATION_NANOS));
+        if (entries.size() > MAX_ROW_COUNT) {
+            entries.pollFirstEntry();
         }
     }
 
-    void removeRow(RowKey key) {
-        expiryNanosByKey.remove(key);
-    }
-
-    public boolean containsRow(RowKey key) {
-        return !isEmpty() && expiryNanosByKey.containsKey(key);
+    /** Returns the scorers whose processes the row may harm. */
+    public ScorerSet findScorers(RowKey key) {
+        Entry entry = isEmpty() ? null : entries.get(key);
+        return entry == null ? ScorerSet.NONE : entry.scorers();
     }
 
     public boolean isEmpty() {
-        while (!expiryNanosByKey.isEmpty() && expiryNanosByKey.firstEntry().getValue() <= loop.nanoTime()) {
-            expiryNanosByKey.pollFirstEntry();
+        while (!entries.isEmpty() && entries.firstEntry().getValue().expiryNanos() <= loop.nanoTime()) {
+            entries.pollFirstEntry();
         }
-        return expiryNanosByKey.isEmpty();
+        return entries.isEmpty();
     }
 }

@@ -21,14 +21,6 @@ class CostModelTest {
 
     private final CostModel model = createCostModel();
 
-    @ParameterizedTest
-    @CsvSource({"0, false", "0.9, true"})
-    void scoresOnIntakeNodesOnlyWhileJoinWorkersAreBusy(double joinUtilization, boolean expectsIntake) {
-        fillPool(model.getJoinPool(), 6, 1, joinUtilization);
-
-        assertThat(prefersIntake(2)).isEqualTo(expectsIntake);
-    }
-
     /** On an intake node, 60 takes 40% of the slack, which leaves time for a replacement, and 70 takes nearly half. */
     @ParameterizedTest
     @CsvSource({"1, true", "60, true", "70, false", "100, false"})
@@ -36,16 +28,8 @@ class CostModelTest {
         fillPool(model.getJoinPool(), 6, 1, 0.9);
         fillPool(model.getIntakePool(), 4, 0.1, 0);
 
-        assertThat(prefersIntake(costRatio)).isEqualTo(expectsIntake);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 0.5, true", "0.9, 0.1, false"})
-    void scoresAtTheReplicaUnlessItsCpuIsScarcer(double intakeUtilization, double joinUtilization, boolean expected) {
-        fillPool(model.getIntakePool(), 4, 1, intakeUtilization);
-        fillPool(model.getJoinPool(), 4, 1, joinUtilization);
-
-        assertThat(model.prefersScoringAtReplica(SLACK_NANOS)).isEqualTo(expected);
+        assertThat(model.isTooUrgentForIntake((double) costRatio * SCORE_NANOS, SLACK_NANOS))
+                .isNotEqualTo(expectsIntake);
     }
 
     @Test
@@ -90,11 +74,6 @@ class CostModelTest {
         }
         assertThat(costs.estimateCpuNanos(7)).isBetween(7_500_000f, 8_000_000f);
         assertThat(costs.estimateCpuNanos(0)).isBetween(390_000f, 410_000f);
-    }
-
-    private boolean prefersIntake(int costRatio) {
-        double rowNanos = (double) costRatio * SCORE_NANOS;
-        return model.prefersIntake(new Work(rowNanos, 0), rowNanos, SLACK_NANOS, CONFIG.maxBatchNanos);
     }
 
     private double computeBatchNanos(int rowCount) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.query.plan.PlanNode.Aggregate;
 import io.shunt.query.plan.PlanNode.Exchange;
@@ -25,7 +26,10 @@ class PlanValidatorTest {
 
     @Test
     void acceptsEveryScorerFollowedByOneJoin() {
-        assertThat(createPlan(addJoin(SCORED)).getStages()).hasSize(3);
+        assertThat(createPlan(addJoin(SCORED))
+                        .createFragment(ScorerSet.ofFirst(2), true)
+                        .operators())
+                .hasSize(3);
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.Conditions;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
@@ -28,17 +29,18 @@ class PlannerTest {
         Plan plan = Planner.planScreen(SNAPSHOT);
 
         assertThat(plan).hasToString("Values -> Score(risk) -> Score(fraud) -> RuleJoin(version=7) -> Aggregate");
-        assertThat(plan.getStages())
-                .map(stage -> plan.createFragment(stage.index(), stage.index() + 1)
-                        .createTask()
-                        .build())
+        assertThat(List.of(
+                        plan.createFragment(ScorerSet.of(0), false),
+                        plan.createFragment(ScorerSet.of(1), false),
+                        plan.createFragment(ScorerSet.NONE, true)))
+                .map(fragment -> fragment.createTask().build())
                 .extracting(Task::getScorerIndexesList, Task::getRuleVersion)
                 .containsExactly(tuple(List.of(0), 0L), tuple(List.of(1), 0L), tuple(List.of(), 7L));
     }
 
     @Test
     void fusesConsecutiveStagesIntoOneTask() {
-        Fragment fragment = Planner.planScreen(SNAPSHOT).createFragment(1, 3);
+        Fragment fragment = Planner.planScreen(SNAPSHOT).createFragment(ScorerSet.of(1), true);
 
         assertThat(fragment.getLabel()).isEqualTo("score_join");
         assertThat(fragment.createTask().build())
@@ -85,9 +87,9 @@ class PlannerTest {
         assertThat(((QuorumScan) plan.getLeaf()).ranges())
                 .extracting(ScanRange::getGroupId, range -> List.copyOf(range.getStationsList()), ScanRange::getTo)
                 .containsExactly(tuple(0, List.of("a0", "b0"), query.getTo()), tuple(2, List.of("a2"), query.getTo()));
-        assertThat(plan.createReadFragment(0).createTask().getWhere())
+        assertThat(plan.createReadFragment(ScorerSet.NONE).createTask().getWhere())
                 .isEqualTo(query.getWhere().toBuilder().setMatchingVersion(4).build());
-        assertThat(plan.createReadFragment(2).createTask().getScorerIndexesList())
+        assertThat(plan.createReadFragment(ScorerSet.ofFirst(2)).createTask().getScorerIndexesList())
                 .containsExactly(0, 1);
     }
 

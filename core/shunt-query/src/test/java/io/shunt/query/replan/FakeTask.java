@@ -5,6 +5,7 @@ import static io.shunt.query.Fixtures.MILLISECOND;
 import static io.shunt.query.Fixtures.SNAPSHOT;
 import static io.shunt.query.Fixtures.createNode;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.Fragment;
@@ -17,7 +18,7 @@ final class FakeTask implements Reoptimizer.Target {
     final NodeModel node = createNode(1, 0);
     final List<Trigger> triggers = new ArrayList<>();
     TaskStatus.State state;
-    Fragment fragment = Planner.planScreen(SNAPSHOT).createFragment(0, 3);
+    Fragment fragment = Planner.planScreen(SNAPSHOT).createFragment(ScorerSet.ofFirst(2), true);
     Lane lane = Lane.SCREEN;
     long deadlineNanos = 1_000 * MILLISECOND;
     long usualLatencyNanos = Long.MAX_VALUE;
@@ -31,7 +32,7 @@ final class FakeTask implements Reoptimizer.Target {
 
     /** Returns the triggers of the replacements so far. The task was sent at time 0. */
     List<Trigger> applyRule(ReplanRule rule, long nowNanos) {
-        new Reoptimizer(List.of(rule)).review(this, nowNanos);
+        new Reoptimizer(null, null, List.of(rule)).reviewTask(this, nowNanos);
         return triggers;
     }
 
@@ -41,8 +42,8 @@ final class FakeTask implements Reoptimizer.Target {
     }
 
     @Override
-    public void replace(Trigger trigger, String reason, long nowNanos) {
-        triggers.add(trigger);
+    public void replace(Revision revision, long nowNanos) {
+        triggers.add(revision.getTrigger());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.shunt.query.replan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.query.Fixtures;
 import io.shunt.query.SchedulingPolicy;
 import io.shunt.query.cost.Tuning;
 import io.shunt.query.replan.ReplanRule.Decision;
@@ -18,13 +19,16 @@ class ReoptimizerTest {
         var task = new FakeTask(State.RUNNING);
         ReplanRule probe = (_, _) -> new Decision.Probe();
 
-        new Reoptimizer(List.of(
-                        (_, _) -> null,
-                        probe,
-                        (_, _) -> new Decision.Replace(Trigger.HEALTH, ""),
-                        (_, _) -> new Decision.Replace(Trigger.TIME, ""),
-                        probe))
-                .review(task, 0);
+        new Reoptimizer(
+                        Fixtures.CONFIG,
+                        null,
+                        List.of(
+                                (_, _) -> null,
+                                probe,
+                                (_, _) -> new Decision.Replace(Trigger.HEALTH, ""),
+                                (_, _) -> new Decision.Replace(Trigger.TIME, ""),
+                                probe))
+                .reviewTask(task, 0);
 
         assertThat(task.probeCount).isOne();
         assertThat(task.triggers).containsExactly(Trigger.HEALTH);
@@ -37,7 +41,11 @@ class ReoptimizerTest {
         var task = new FakeTask(state);
         task.costly = costly;
 
-        new Reoptimizer(SchedulingPolicy.createDefault(new Tuning(Map.of())).rules()).review(task, 0);
+        new Reoptimizer(
+                        Fixtures.CONFIG,
+                        null,
+                        SchedulingPolicy.createDefault(new Tuning(Map.of())).rules())
+                .reviewTask(task, 0);
 
         assertThat(task.triggers).containsExactly(expectedTrigger);
     }

@@ -11,6 +11,7 @@ import io.shunt.protocol.wire.RowSuspicion;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScorerStatistics;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class ScorerExecutor {
     private final double cpuCores;
     private final BatchObserver observer;
     private final Map<QueueKey, ScorerQueue> queueByKey = new LinkedHashMap<>();
-    private final SuspectedPayloads suspectedPayloads = new SuspectedPayloads();
+    private final Map<Integer, SuspectedPayloads> suspectedPayloadsByScorer = new HashMap<>();
     private List<ScorerStatistics> statistics = List.of();
     private long statisticsExpiryNanos = Long.MIN_VALUE;
     private long nextSequence;
@@ -146,7 +147,7 @@ public final class ScorerExecutor {
                             () -> requireNonNull(source.findScorers(key.scorerDigest()))
                                     .get(scorerIndex),
                             cpuCores,
-                            suspectedPayloads,
+                            getSuspectedPayloads(scorerIndex),
                             observer));
             jobs.add(submitter.apply(queue, combined.createListener(jobs.size())));
         }
@@ -168,7 +169,12 @@ public final class ScorerExecutor {
     }
 
     public void recordSuspicion(RowSuspicion suspicion) {
-        suspectedPayloads.recordSuspicion(suspicion, context.loop().nanoTime());
+        getSuspectedPayloads(suspicion.getScorerIndex())
+                .recordSuspicion(suspicion, context.loop().nanoTime());
+    }
+
+    private SuspectedPayloads getSuspectedPayloads(int scorerIndex) {
+        return suspectedPayloadsByScorer.computeIfAbsent(scorerIndex, _ -> new SuspectedPayloads());
     }
 
     boolean isCongested() {

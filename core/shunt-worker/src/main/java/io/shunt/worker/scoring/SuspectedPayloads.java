@@ -7,7 +7,7 @@ import io.shunt.protocol.wire.RowSuspicion;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** The rows that any coordinator suspects of ending or stalling a scorer process. */
+/** The rows that any coordinator suspects of ending or stalling the process of one scorer. */
 final class SuspectedPayloads {
     private static final long DURATION_NANOS = HOURS.toNanos(1);
     private static final int MAX_ROW_COUNT = 16_384;

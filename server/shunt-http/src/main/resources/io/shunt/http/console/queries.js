@@ -2,12 +2,13 @@
 
 import {fetchJson, isTransient} from './api.js';
 import {
-  addSubmitListener, createBadge, createElement, createFacts, createFailureNotice, createPlaceholder, createSelectableRow,
+  addSubmitListener, createBadge, createCells, createElement, createFacts, createFailureNotice, createPlaceholder, createSelectableRow,
   createSvgElement, createTable, formatCount, formatMillis, formatNumber, formatTime, getElement, replaceContent, roundUpToStep,
 } from './dom.js';
 
 const MAX_LISTED_ATTEMPT_COUNT = 200;
 const MAX_LISTED_REVISION_COUNT = 50;
+const MAX_LISTED_PLAN_COUNT = 6;
 const ROW_HEIGHT = 22;
 const AXIS_HEIGHT = 22;
 const LABEL_WIDTH = 190;
@@ -111,8 +112,41 @@ function createTraceDetail(record, index) {
       ['Error', index > 0 ? record.failure?.message ?? null : null],
     ])),
     createTimeline(explain),
+    ...createPlans(explain.plans),
   ];
 }
+
+/** Puts the plans that an observation ended first, because a wide sweep has one for each part. */
+function createPlans(plans) {
+  const listedPlans = plans.length <= MAX_LISTED_PLAN_COUNT
+    ? plans
+    : plans.toSorted((first, second) => (first.ended_by === '') - (second.ended_by === '')).slice(0, MAX_LISTED_PLAN_COUNT);
+  const omittedCount = plans.length - listedPlans.length;
+  return [
+    ...listedPlans.map(createPlan),
+    ...(omittedCount > 0 ? [createElement('p', {class: 'muted'}, `${formatCount(omittedCount)} more plans are not shown.`)] : []),
+  ];
+}
+
+function createPlan(plan) {
+  const {cost} = plan;
+  const rows = plan.choices.map(choice => createElement('tr', {}, createCells(
+    choice.subject,
+    formatAlternative(choice.chosen),
+    choice.rejected.map(formatAlternative).join(', '),
+    `${choice.statistic} = ${choice.estimate}`,
+    `${choice.valid_from} to ${choice.valid_to}`)));
+  return createElement('div', {class: 'scroll'},
+    createElement('dl', {class: 'facts'}, createFacts([
+      ['Physical plan', `on ${plan.coordinator} from ${formatMillis(plan.at_ms)}`],
+      ['Fragments', plan.fragments.join('; ')],
+      ['Cost of a row', `${formatNumber(cost.cpu_us)} µs of CPU, ${formatNumber(cost.wait_us)} µs of waiting, ${formatNumber(cost.bytes)} bytes`],
+      ['Ended by', plan.ended_by || null],
+    ])),
+    rows.length > 0 ? createTable(['Choice', 'Chosen (cost)', 'Rejected (cost)', 'Estimate', 'Validity range'], rows) : null);
+}
+
+const formatAlternative = ({name, cost}) => `${name} (${cost === null ? 'infeasible' : formatNumber(cost.total_us)})`;
 
 /** Returns null if the query computed all of its rows. */
 function formatReuse(reuse) {

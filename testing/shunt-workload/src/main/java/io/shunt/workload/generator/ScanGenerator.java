@@ -11,11 +11,13 @@ import io.shunt.workload.Node;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.Workload.SecondScorer;
+import io.shunt.workload.WorkloadClusters;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -63,6 +65,10 @@ public final class ScanGenerator {
     /** Returns the specified scores of the workload's stand-ins, by name. */
     public Map<String, Scorer> getScorers() {
         return scorers;
+    }
+
+    public Set<String> getOnDemandScorers() {
+        return Set.copyOf(WorkloadClusters.listOnDemandScorerNames(workload));
     }
 
     public Workload getWorkload() {

@@ -4,6 +4,7 @@ import io.shunt.api.ResultRow;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.workload.Workload;
 import io.shunt.workload.generator.ScanGenerator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,9 @@ public final class RowPredictor {
             Scan scan = generator.createScan(scanId);
             Map<String, Integer> scores = new HashMap<>();
             generator.getScorers().forEach((name, scorer) -> scores.put(name, scorer.score(scan)));
+            if (!generator.needsSecondScorer(scanId)) {
+                scores.remove(Workload.SecondScorer.NAME);
+            }
             entry = new Entry(
                     scanId,
                     new ResultRow(

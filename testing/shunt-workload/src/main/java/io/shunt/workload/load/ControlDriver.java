@@ -108,7 +108,8 @@ public final class ControlDriver {
         CatalogRequest request = CatalogRequest.newBuilder()
                 .setActivateScorers(ActivateScorers.newBuilder()
                         .setDigest(digest)
-                        .addAllNames(WorkloadClusters.listScorerNames(workload)))
+                        .addAllNames(WorkloadClusters.listScorerNames(workload))
+                        .addAllOnDemandNames(WorkloadClusters.listOnDemandScorerNames(workload)))
                 .build();
         long endNanos = session.originNanos() + workload.durationNanos() + RECOVERY_TIMEOUT_NANOS;
         session.scheduleAt(

@@ -162,9 +162,7 @@ public final class ReportBuilder {
         if (loadCheck.checkedQueryCount() == 0) {
             warnings.add("no query has a result, so the checker compared nothing");
         }
-        if (workload.cost().secondScorer() != null) {
-            warnings.add("cost.second_scorer ran for every row, because this version has no on_demand scorers");
-        }
+
         Double requiredShare = computeRequiredShare();
         if (requiredShare != null && requiredShare < MIN_REQUIRED_SHARE) {
             warnings.add(String.format(
@@ -199,6 +197,7 @@ public final class ReportBuilder {
         var checker = new HistoryChecker(
                 new CheckerSettings(
                         generator.getScorers(),
+                        generator.getOnDemandScorers(),
                         tolerances.clocks(),
                         Duration.ofNanos(lookbackNanos),
                         tolerances.deadlineGrace(),

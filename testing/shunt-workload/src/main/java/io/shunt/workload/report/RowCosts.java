@@ -11,7 +11,7 @@ final class RowCosts {
     private double scoreNanos;
     private double joinNanos;
 
-    /** A scan costs the second scorer only if it needs that score. */
+    /** A scan costs the second scorer only if it needs that score. The first scorer does not count if it is {@code on_demand}. */
     void addScan(ScanGenerator generator, long scanId) {
         Workload.Cost cost = generator.getWorkload().cost();
         double factor = generator.getCostFactor(scanId);
@@ -19,7 +19,7 @@ final class RowCosts {
                 ? requireNonNull(cost.secondScorer()).scoreNanos()
                 : 0;
         rowCount++;
-        scoreNanos += factor * (double) (cost.scoreNanos() + secondScoreNanos);
+        scoreNanos += factor * (double) ((cost.scoresOnDemand() ? 0 : cost.scoreNanos()) + secondScoreNanos);
         joinNanos += factor * (double) cost.joinNanos();
     }
 

@@ -1,6 +1,7 @@
 package io.shunt.query.execution.delta;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.pipeline.Row;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ public final class VerdictRebaser {
     private static final int MAX_DELTA_BYTES = 1 << 20;
 
     private static final int MAX_COHORT_ROW_COUNT = 4_096;
+
+    /** In a cohort, stands for a row that is joined again, and then enters another. */
+    private static final int RELEASED_INDEX = -1;
 
     /** Bounds the changed rows and their rule ids that the event loop commits in one step. */
     private static final int MAX_BATCH_SIZE = 20_000;
@@ -56,7 +61,8 @@ public final class VerdictRebaser {
         }
     }
 
-    private record Change(Row row, DeltaIndex.CountedMatch match) {}
+    /** {@code match} is null if the row needs other {@code on_demand} scores under the new version, and so is joined again. */
+    private record Change(Row row, DeltaIndex.@Nullable CountedMatch match, Cohort cohort, int position) {}
 
     public VerdictRebaser(RowPipeline pipeline, DeltaService deltas) {
         this.pipeline = pipeline;
@@ -80,6 +86,17 @@ public final class VerdictRebaser {
     /** Returns whether every verdict has the pipeline's version. */
     public boolean isCurrent() {
         return runningPass == null;
+    }
+
+    /** Forgets the rows with {@code rowIndexes}. No pass may be running. */
+    public void releaseRows(Set<Integer> rowIndexes) {
+        for (Cohort cohort : cohorts) {
+            for (int position = 0; position < cohort.rowCount; position++) {
+                if (rowIndexes.contains(cohort.rowIndexes[position])) {
+                    cohort.rowIndexes[position] = RELEASED_INDEX;
+                }
+            }
+        }
     }
 
     /** Forgets all rows. */
@@ -190,16 +207,30 @@ public final class VerdictRebaser {
                 Cohort cohort = staleCohorts.get(cohortIndex);
                 double costFactorSum = 0;
                 while (position < cohort.rowCount && batchSize < MAX_BATCH_SIZE) {
-                    Row row = pipeline.getLedger().getRows().get(cohort.rowIndexes[position++]);
+                    int rowIndex = cohort.rowIndexes[position++];
+                    if (rowIndex == RELEASED_INDEX) {
+                        continue;
+                    }
+                    Row row = pipeline.getLedger().getRows().get(rowIndex);
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
-                    List<DeltaIndex.Form> forms = delta.index().findForms(scan, row.scores);
-                    if (!forms.isEmpty()) {
-                        DeltaIndex.CountedMatch match =
-                                row.getCountedMatch().translate(forms, cohort.version, target.ruleVersion());
-                        changes.add(new Change(row, PackedRuleIds.packIfLarge(match)));
-                        batchSize +=
-                                Math.max(forms.size(), match.match().ruleIds().size());
+                    DeltaIndex.CountedMatch previous = row.getCountedMatch();
+                    DeltaIndex.CountedMatch match = delta.index()
+                            .rebaseMatch(
+                                    previous,
+                                    scan,
+                                    row.scores,
+                                    target.onDemandScorers(),
+                                    cohort.version,
+                                    target.ruleVersion());
+                    if (!previous.equals(match)) {
+                        changes.add(new Change(
+                                row, match == null ? null : PackedRuleIds.packIfLarge(match), cohort, position - 1));
+                        batchSize += 1
+                                + (match == null ? previous : match)
+                                        .match()
+                                        .ruleIds()
+                                        .size();
                     }
                 }
                 deltas.burnJoinCost(costFactorSum * computeShare(delta, cohort));
@@ -213,8 +244,13 @@ public final class VerdictRebaser {
 
         private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
             for (Change change : changes) {
-                pipeline.getCommitter().setMatch(change.row(), change.match());
-                pipeline.getLedger().saveVerdict(change.row());
+                if (change.match() == null) {
+                    change.cohort().rowIndexes[change.position()] = RELEASED_INDEX;
+                    pipeline.rejoinRow(change.row().index, ScorerSet.NONE, deltas.nanoTime());
+                } else {
+                    pipeline.getCommitter().setMatch(change.row(), change.match());
+                    pipeline.getLedger().saveVerdict(change.row());
+                }
             }
             if (cohortIndex < staleCohorts.size()) {
                 startBatch(delta);

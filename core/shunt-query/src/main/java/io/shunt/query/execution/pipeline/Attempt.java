@@ -1,5 +1,6 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Snapshot;
@@ -11,23 +12,21 @@ public final class Attempt {
     public final RowPipeline pipeline;
     public final WorkerTask task;
     final Snapshot snapshot;
-    final int stageIndex;
+    /** The scorers whose scores its rows have once it has scored them. */
+    final ScorerSet outputScorers;
     /** How many attempts the rows have left since their last checkpoint. */
     public final int moveCount;
 
     final ArrayList<Row> rows = new ArrayList<>(4);
     public final PlanHistory.Entry history;
-    private final int endStageIndex;
+
     private int firstOpenIndex;
 
-    Attempt(RowPipeline pipeline, WorkerTask task, int stageIndex, @Nullable Attempt replacedAttempt) {
+    Attempt(RowPipeline pipeline, WorkerTask task, ScorerSet knownScorers, @Nullable Attempt replacedAttempt) {
         this.pipeline = pipeline;
         this.task = task;
         this.snapshot = pipeline.getPlan().getSnapshot();
-        this.stageIndex = stageIndex;
-        this.endStageIndex = stageIndex
-                + task.getFragment().getScorerCount()
-                + (task.getFragment().hasJoin() ? 1 : 0);
+        this.outputScorers = knownScorers.plus(task.getFragment().scorers());
         this.moveCount = replacedAttempt == null ? 0 : replacedAttempt.moveCount + 1;
         this.history = pipeline.getHistory().addEntry(task, replacedAttempt == null ? null : replacedAttempt.history);
         if (pipeline.isShared()) {
@@ -35,9 +34,12 @@ public final class Attempt {
         }
     }
 
-    /** Returns the index of the first stage that this attempt does not run. */
-    int getEndStageIndex() {
-        return endStageIndex;
+    /** Returns whether the attempt may still deliver a score or a verdict that {@code row} lacks. */
+    boolean canAdvance(Row row) {
+        if (!task.getFragment().hasJoin()) {
+            return !row.knownScorers.containsAll(outputScorers);
+        }
+        return row.isOwnedBy(this) || row.demand == null || outputScorers.containsAll(row.demand.scorers());
     }
 
     void takeRow(Row row, double workNanos) {
@@ -57,7 +59,7 @@ public final class Attempt {
     /** Returns whether the query has ended, or other attempts have committed all that this one would. */
     boolean isObsolete() {
         while (firstOpenIndex < rows.size()
-                && (rows.get(firstOpenIndex).isFinished() || rows.get(firstOpenIndex).stageIndex >= endStageIndex)) {
+                && (rows.get(firstOpenIndex).isFinished() || !canAdvance(rows.get(firstOpenIndex)))) {
             firstOpenIndex++;
         }
         return pipeline.isClosed() || firstOpenIndex == rows.size();

@@ -15,7 +15,7 @@ import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.Snapshot;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,8 +28,7 @@ public final class BatchTask extends WorkerTask {
     static final long SAME_URGENCY_NANOS = MILLISECONDS.toNanos(250);
 
     private final Snapshot snapshot;
-    private final int stageIndex;
-    private final int scorerCount;
+    private final ScorerSet knownScorers;
     private final long dueNanos;
     private final long unboundedDueNanos;
     private final List<Attempt> attempts = new ArrayList<>();
@@ -42,8 +41,7 @@ public final class BatchTask extends WorkerTask {
     BatchTask(TaskTracker tracker, Fragment fragment, NodeModel node, StageExecution head, long nowNanos) {
         super(tracker, fragment, head.pipeline.getLane(), node, nowNanos);
         snapshot = head.pipeline.getPlan().getSnapshot();
-        stageIndex = head.stageIndex;
-        scorerCount = fragment.getScorerCount();
+        knownScorers = head.knownScorers;
         dueNanos = head.pipeline.getTiming().getDueNanos(nowNanos);
         unboundedDueNanos = head.pipeline.getTiming().getUnboundedDueNanos(nowNanos);
     }
@@ -58,14 +56,15 @@ public final class BatchTask extends WorkerTask {
         while (!stage.getRows().isEmpty()) {
             Row row = stage.getRows().getFirst();
             var work = new Work(
-                    (double) scorerCount * row.scoreWorkNanos, getFragment().hasJoin() ? row.joinWorkNanos : 0);
+                    stage.estimateScoreNanos(row, getFragment().scorers()),
+                    getFragment().hasJoin() ? row.joinWorkNanos : 0);
             // A row may have moved because it is costly, so each move halves its batch.
             double rowNanos = Math.scalb(getNode().predictRunNanos(work), row.getMoveCount());
             if (rowCount > 0 && (filledNanos + rowNanos / 2 > batchNanos || rowCount == maxRowCount)) {
                 return false;
             }
             if (attempt == null) {
-                attempt = stage.pipeline.startAttempt(this, stageIndex, row.attempt);
+                attempt = stage.pipeline.startAttempt(this, knownScorers, row.attempt);
                 attempts.add(attempt);
                 stage.recordDispatch(sentNanos);
             }
@@ -87,19 +86,23 @@ public final class BatchTask extends WorkerTask {
                 .setScorersWait(scoreWaitNanos > 0)
                 .setRowScoreWorkNanos((long) (scoreWorkNanos / rowCount))
                 .setRowJoinWorkNanos((long) (joinWorkNanos / rowCount));
-        task.addAllShippedScorerIndexes(ScorerSet.ofFirst(stageIndex).indexes());
+        ScorerSet shippedScorers = getFragment().hasJoin() ? knownScorers : ScorerSet.NONE;
+        task.addAllShippedScorerIndexes(shippedScorers.indexes());
+        if (getFragment().hasJoin()) {
+            task.addAllOnDemandScorerIndexes(snapshot.onDemandScorers().indexes());
+        }
         long deadlineNanos = 0;
         for (Attempt attempt : attempts) {
             deadlineNanos =
                     Math.max(deadlineNanos, attempt.pipeline.getDeadlines().getLatestNanos());
             for (Row row : attempt.rows) {
                 task.addPayloads(row.payload);
-                for (int scorerIndex = 0; scorerIndex < stageIndex; scorerIndex++) {
-                    task.addScores(row.scores[scorerIndex]);
+                for (int position = 0; position < shippedScorers.size(); position++) {
+                    task.addScores(row.scores[shippedScorers.get(position)]);
                 }
             }
         }
-        for (int index = 0; scorerCount > 0 && index < attempts.size(); index++) {
+        for (int index = 0; getFragment().getScorerCount() > 0 && index < attempts.size(); index++) {
             task.addQueryHashes(attempts.get(index).pipeline.queryHash);
             if (index < attempts.size() - 1) {
                 task.addQueryRowCounts(attempts.get(index).rows.size());
@@ -119,7 +122,7 @@ public final class BatchTask extends WorkerTask {
             onRejected(output, nowNanos);
             return State.REJECTED;
         }
-        var results = new RowResults(output, scorerCount);
+        var results = new RowResults(output, getFragment().getScorerCount());
         hadCostlyRows = results.hasCostlyRow((scoreWorkNanos + joinWorkNanos) / rowCount);
         int firstRowIndex = 0;
         for (Attempt attempt : attempts) {
@@ -151,8 +154,8 @@ public final class BatchTask extends WorkerTask {
     }
 
     @Override
-    protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
-        attempts.forEach(attempt -> attempt.pipeline.replaceAttempt(attempt, trigger, reason, nowNanos));
+    protected void onReplaced(Revision revision, long nowNanos) {
+        attempts.forEach(attempt -> attempt.pipeline.replaceAttempt(attempt, revision, nowNanos));
     }
 
     @Override

@@ -27,7 +27,7 @@ public final class BatchTiming {
     /** Returns whether the rows of {@code stage} should wait for those of later queries, or for this query's earlier stages. */
     boolean awaitsMoreRows(StageExecution stage, long nowNanos) {
         boolean hasEarlierRows = !pipeline.isInputKnown()
-                || (stage.stageIndex > 0
+                || (!stage.knownScorers.isEmpty()
                         && pipeline.getLedger().getCheckpointedCount()
                                 < pipeline.getLedger().getRows().size());
         return stage.getRows().getFirst().attempt == null

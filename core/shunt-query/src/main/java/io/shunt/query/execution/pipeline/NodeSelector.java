@@ -50,8 +50,8 @@ public final class NodeSelector {
                         + Math.min(backlogNanos, (pipeline.getDeadlineNanos() - nowNanos) / 2.0)
                         + head.getBlockedNanos(nowNanos);
         // If every scorer is broken, rows must still be tried in order to fail with that cause.
-        boolean needsScorer =
-                fragment.getScorerCount() > 0 && model.hasWorkingScorer(snapshot.scorerDigest(), nowNanos);
+        boolean needsScorer = fragment.getScorerCount() > 0
+                && model.hasWorkingScorers(snapshot.scorerDigest(), fragment.scorers(), nowNanos);
         // Calls that contend inside a scorer wait longer as the window grows, so the deadline bounds it. A join is
         // exempt, or less urgent scoring would keep its window full.
         long scoreWaitNanos = fragment.getScorerCount() == 0
@@ -79,7 +79,7 @@ public final class NodeSelector {
                     || node.getRoundTripNanos() + runNanos > maxResponseNanos
                     || (fragment.hasJoin() && node.lacksVersion(snapshot.ruleVersion()))) {
                 health.refresh(node, nowNanos);
-            } else if ((!needsScorer || node.canScore(snapshot.scorerDigest(), nowNanos))
+            } else if ((!needsScorer || node.canScore(snapshot.scorerDigest(), fragment.scorers(), nowNanos))
                     && !head.isPausedOn(node, nowNanos)) {
                 // If every screen preferred the few fastest nodes, the sweeps' batches would starve there.
                 double rankedNanos = Math.max(runNanos, pool.predictMedianRunNanos(work));

@@ -27,7 +27,7 @@ public final class PipelineDiagnostics {
         String cause;
         if (task != null) {
             cause = (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
-        } else if (pipeline.isRebasing()) {
+        } else if (!pipeline.getRebaser().isCurrent()) {
             cause = "version: the verdicts were being rebased to rule_version="
                     + pipeline.getPlan().getSnapshot().ruleVersion();
         } else if (pipeline.getLedger().getParkedCount() > 0) {

@@ -2,6 +2,7 @@ package io.shunt.query.execution.pipeline;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.query.reuse.ReusingPipeline;
 import io.shunt.rules.DeltaIndex;
@@ -36,7 +37,7 @@ final class PipelineReuse implements ReusingPipeline<Row> {
 
     @Override
     public boolean isScored(Row row) {
-        return row.stageIndex == row.scores.length;
+        return row.knownScorers.containsAll(pipeline.getPlan().getAlwaysScorers());
     }
 
     @Override
@@ -62,25 +63,33 @@ final class PipelineReuse implements ReusingPipeline<Row> {
     @Override
     public void resumeRow(Row row) {
         pipeline.getLedger().holdRow(row);
-        if (isScored(row)) {
-            pipeline.getLedger().queueRow(row, null, nanoTime());
-        } else {
-            pipeline.startRow(row, nanoTime());
-        }
+        pipeline.startRow(row, nanoTime());
     }
 
     @Override
-    public void skipScoring(Row row, int[] scores) {
+    public void skipScoring(Row row, int[] scores, ScorerSet onDemandScorers) {
         // A replaced attempt may still deliver a verdict for the scores that the row has.
-        System.arraycopy(scores, row.stageIndex, row.scores, row.stageIndex, scores.length - row.stageIndex);
-        pipeline.getLedger().holdRow(row);
-        pipeline.getLedger().advanceRow(row, scores.length, nanoTime());
+        copyScores(
+                scores,
+                pipeline.getPlan().getAlwaysScorers().plus(onDemandScorers).minus(row.knownScorers),
+                row);
+        resumeRow(row);
     }
 
     @Override
     public void finishRow(Row row, int[] scores, DeltaIndex.CountedMatch match) {
-        System.arraycopy(scores, 0, row.scores, 0, scores.length);
+        copyScores(
+                scores,
+                pipeline.getPlan().getAlwaysScorers().plus(match.demand().scorers()),
+                row);
         pipeline.getCommitter().finishRow(row, match, getSnapshot().ruleVersion());
+    }
+
+    private void copyScores(int[] scores, ScorerSet scorers, Row row) {
+        for (int position = 0; position < scorers.size(); position++) {
+            row.scores[scorers.get(position)] = scores[scorers.get(position)];
+        }
+        pipeline.getLedger().addKnownScorers(row, scorers);
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.shunt.query.execution.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.execution.delta.VerdictRebaser;
@@ -43,29 +45,43 @@ public final class ResultCommitter {
             pipeline.getScoreFailures().onFailure(row, attempt, failure, nowNanos);
             return;
         }
-        recordCosts(attempt, row, results, rowIndex);
+        ScorerSet scorers =
+                results.isScored(rowIndex) ? attempt.task.getFragment().scorers() : ScorerSet.NONE;
+        recordCosts(attempt, row, scorers, results, rowIndex);
         if (row.isFinished()) {
             return;
         }
         // An attempt that has kept its row through a rebase delivers a verdict of its own version.
-        boolean hasVerdict = results.isJoined(rowIndex)
-                && (row.isOwnedBy(attempt)
-                        || attempt.snapshot.equals(pipeline.getPlan().getSnapshot()));
-        int scoredStageIndex = attempt.stageIndex + (results.isScored(rowIndex) ? results.getScorerCount() : 0);
-        // A result reports the scores from which its verdict was computed, even if a scorer is not deterministic.
-        for (int stageIndex = hasVerdict ? attempt.stageIndex : row.stageIndex;
-                stageIndex < scoredStageIndex;
-                stageIndex++) {
-            row.scores[stageIndex] = results.getScore(rowIndex, stageIndex - attempt.stageIndex);
+        boolean isJoined = results.isJoined(rowIndex) && (row.isOwnedBy(attempt) || isCurrent(attempt));
+        ScorerDemand demand = isJoined ? results.getDemand(rowIndex) : ScorerDemand.NONE;
+        boolean hasVerdict = isJoined
+                && attempt.outputScorers.containsAll(demand.scorers())
+                && row.knownScorers.plus(scorers).containsAll(row.comparedScorers);
+        boolean hasNewScores = !row.knownScorers.containsAll(scorers);
+        for (int position = 0; position < scorers.size(); position++) {
+            // A result reports the scores from which its verdict was computed, even if a scorer is not deterministic.
+            if (hasVerdict || !row.knownScorers.contains(scorers.get(position))) {
+                row.scores[scorers.get(position)] = results.getScore(rowIndex, position);
+            }
+        }
+        boolean hasNewDemand = isJoined && row.demand == null && isCurrent(attempt);
+        if (hasNewDemand) {
+            pipeline.getAdaptivePlan().recordDemand(row, demand.scorers(), nowNanos);
+            row.demand = demand;
         }
         if (hasVerdict) {
-            DeltaIndex.CountedMatch match = matches.decodeMatch(results.findMatch(rowIndex));
-            pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
-            finishRow(row, match, attempt.snapshot.ruleVersion());
-            scheduler.getAdmission().recordFinishedRow();
-            attempt.history.commitRow(row);
-        } else if (scoredStageIndex > row.stageIndex) {
-            ledger.advanceRow(row, scoredStageIndex, nowNanos);
+            ledger.addKnownScorers(row, scorers);
+            commitVerdict(
+                    attempt,
+                    row,
+                    matches.decodeMatch(results.findMatch(rowIndex)).withDemand(demand));
+        } else if (isJoined && row.state != Row.State.PARKED && (hasNewDemand || row.isOwnedBy(attempt))) {
+            // The join has shown that the row needs another score.
+            ledger.addKnownScorers(row, scorers);
+            ledger.holdRow(row);
+            pipeline.startRow(row, nowNanos);
+        } else if (hasNewScores) {
+            ledger.advanceRow(row, scorers, nowNanos);
             lastScoredNanos = nowNanos;
             if (!attempt.task.getFragment().hasJoin()) {
                 attempt.history.commitRow(row);
@@ -73,23 +89,40 @@ public final class ResultCommitter {
         }
     }
 
+    private boolean isCurrent(Attempt attempt) {
+        return attempt.snapshot.equals(pipeline.getPlan().getSnapshot());
+    }
+
+    private void commitVerdict(Attempt attempt, Row row, DeltaIndex.CountedMatch match) {
+        pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
+        finishRow(row, match, attempt.snapshot.ruleVersion());
+        scheduler.getAdmission().recordFinishedRow();
+        attempt.history.commitRow(row);
+    }
+
     public void setMatch(Row row, DeltaIndex.CountedMatch match) {
         row.match = matches.replaceMatch(row.match, match.match());
         row.blockingRuleCount = match.blockingRuleCount();
+        row.demand = match.demand();
     }
 
-    private void recordCosts(Attempt attempt, Row row, RowResults results, int rowIndex) {
+    private void recordCosts(Attempt attempt, Row row, ScorerSet scorers, RowResults results, int rowIndex) {
         CostModel model = scheduler.getCostModel();
-        if (results.isScored(rowIndex)) {
-            long scorerCpuNanos = results.getScoreCpuNanos(rowIndex) / results.getScorerCount();
+        if (!scorers.isEmpty()) {
+            long cpuNanos = results.getScoreCpuNanos(rowIndex);
             // A row that is costly to score is probably as costly to join.
-            row.costRatio = (float) RowResults.computeCostRatio(
-                    (double) scorerCpuNanos, model.getScoreCosts().estimateCpuNanos(row.streamHash));
-            model.getScoreCosts().record(row.streamHash, scorerCpuNanos);
-            attempt.history.actualCpuNanos += results.getScoreCpuNanos(rowIndex);
+            row.costRatio = (float)
+                    RowResults.computeCostRatio((double) cpuNanos, model.estimateScoreNanos(scorers, row.streamHash));
+            for (int position = 0; position < scorers.size(); position++) {
+                model.getScorer(scorers.get(position))
+                        .getCosts()
+                        .record(row.streamHash, results.getScoreCpuNanos(rowIndex, position));
+            }
+            attempt.history.actualCpuNanos += cpuNanos;
         }
         if (results.isJoined(rowIndex)) {
             model.getJoinCosts().record(row.streamHash, results.getJoinCpuNanos(rowIndex));
+            model.recordRowBytes(row.payload.size());
             attempt.history.actualCpuNanos += results.getJoinCpuNanos(rowIndex);
         }
     }

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.query.plan.Plan;
 import io.shunt.rules.DeltaIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +35,24 @@ public final class Row {
     public final ByteString payload;
     /** A hash of the station and scanner. */
     public final int streamHash;
-    /** Valid below {@link #stageIndex}. */
+    /** By scorer index, and valid for {@link #knownScorers}. */
     public final int[] scores;
 
     /** The position in its ledger. */
     public int index;
 
     public State state = State.HELD;
-    /** The next stage that the row needs. */
-    int stageIndex;
+    ScorerSet knownScorers = ScorerSet.NONE;
+    /** What the last join found. It is null before the first, and after a change of the rule version until the next. */
+    @Nullable
+    ScorerDemand demand;
+    /** The {@code on_demand} scorers that a recall needs for the row's verdicts under other versions. */
+    ScorerSet comparedScorers = ScorerSet.NONE;
+    /** The scorers that have failed on the row, or may. They run on it again only if it needs them. */
+    ScorerSet failedScorers = ScorerSet.NONE;
+    /** Where a queued row waits. */
+    @Nullable
+    StageExecution stage;
 
     public RuleMatcher.@Nullable Match match;
     int blockingRuleCount;
@@ -49,7 +61,7 @@ public final class Row {
     Attempt attempt;
     /** How many times the usual cost of its stream the row took to score, if that was far more. */
     float costRatio = 1;
-    // The estimates for one scorer and for the join, from when the row was queued.
+    // The estimates for the pending scorers and for the join, from when the row was queued.
     float scoreWorkNanos;
     float joinWorkNanos;
 
@@ -84,7 +96,22 @@ public final class Row {
     }
 
     public DeltaIndex.CountedMatch getCountedMatch() {
-        return new DeltaIndex.CountedMatch(requireNonNull(match), blockingRuleCount);
+        return new DeltaIndex.CountedMatch(requireNonNull(match), blockingRuleCount, requireNonNull(demand));
+    }
+
+    public ScorerSet getKnownScorers() {
+        return knownScorers;
+    }
+
+    /** Returns the demand of a joined row. */
+    public ScorerDemand getDemand() {
+        return requireNonNull(demand);
+    }
+
+    /** Returns the scorers without which the row has no result, as far as that is known. Only their failures can fail it. */
+    ScorerSet listRequiredScorers(Plan plan) {
+        ScorerSet scorers = plan.getAlwaysScorers().plus(comparedScorers);
+        return demand == null ? scorers : scorers.plus(demand.scorers());
     }
 
     boolean isFinished() {

@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.query.execution.result.PackedRuleIds;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,10 +46,30 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
     private final List<ByteBuffer> chunks = new CopyOnWriteArrayList<>();
     private final BitSet archivedIndexes = new BitSet(0);
     private volatile Block[] blocks = {};
+    /** Rows share equal results, so that the heap has few of them. */
+    private final Map<ArchivedResult, ArchivedResult> results = new HashMap<>();
+
     private @Nullable Arena arena;
     private int size;
 
-    /** An entry is a {@link Row}, or else the match of an archived one. Address 0 means that a row has no record. */
+    /** The fields of an archived row that refer to objects. Its match is compared by identity, because {@link MatchPool} shares equal ones. */
+    private record ArchivedResult(RuleMatcher.Match match, ScorerDemand demand, ScorerSet knownScorers) {
+        @Override
+        @SuppressWarnings("ReferenceEquality") // A match can have millions of rule ids.
+        public boolean equals(@Nullable Object object) {
+            return object instanceof ArchivedResult other
+                    && match == other.match
+                    && demand.equals(other.demand)
+                    && knownScorers.equals(other.knownScorers);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * (31 * System.identityHashCode(match) + demand.hashCode()) + knownScorers.hashCode();
+        }
+    }
+
+    /** An entry is a {@link Row}, or else the {@link ArchivedResult} of an archived one. Address 0 means that a row has no record. */
     private static final class Block {
         final Object[] entries = new Object[BLOCK_ROW_COUNT];
         final int[] addresses = new int[BLOCK_ROW_COUNT];
@@ -74,7 +99,7 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
         Object entry = block.entries[index % BLOCK_ROW_COUNT];
         return entry instanceof Row row
                 ? row
-                : readRecord(index, block.addresses[index % BLOCK_ROW_COUNT], (RuleMatcher.Match) entry);
+                : readRecord(index, block.addresses[index % BLOCK_ROW_COUNT], (ArchivedResult) entry);
     }
 
     /** Replaces a joined row, or the previous record of one, by a record of its present state. */
@@ -89,7 +114,11 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
                     allocateRecord(HEADER_BYTES + Integer.BYTES * row.scores.length + row.payload.size());
         }
         writeRecord(row, block.addresses[slot]);
-        block.entries[slot] = requireNonNull(row.match);
+        var result = new ArchivedResult(requireNonNull(row.match), requireNonNull(row.demand), row.knownScorers);
+        // A rebase must be able to free a large match.
+        block.entries[slot] = result.match().ruleIds() instanceof PackedRuleIds
+                ? result
+                : results.computeIfAbsent(result, _ -> result);
         archivedIndexes.set(row.index);
     }
 
@@ -156,7 +185,7 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
                 .position(address % CHUNK_ADDRESS_COUNT * ALIGNMENT_BYTES);
     }
 
-    private Row readRecord(int index, int address, RuleMatcher.Match match) {
+    private Row readRecord(int index, int address, ArchivedResult result) {
         ByteBuffer record = openRecord(address);
         long keyHigh = record.getLong();
         long keyLow = record.getLong();
@@ -169,8 +198,9 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
         var row = new Row(keyHigh, keyLow, UnsafeByteOperations.unsafeWrap(payload), streamHash, scores);
         row.index = index;
         row.state = Row.State.JOINED;
-        row.stageIndex = scores.length;
-        row.match = match;
+        row.knownScorers = result.knownScorers();
+        row.demand = result.demand();
+        row.match = result.match();
         row.blockingRuleCount = blockingRuleCount;
         return row;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowLedger {
     private final List<Row> rows;
-    private final List<StageExecution> stages;
+    private final PipelineStages stages;
 
     /** The archived rows whose verdicts were discarded. They count as held until they are queued again. */
     private @Nullable BitSet staleIndexes;
@@ -32,7 +33,7 @@ public final class RowLedger {
     private int finishedCount;
     private int checkpointedCount;
 
-    RowLedger(List<StageExecution> stages, Lane lane) {
+    RowLedger(PipelineStages stages, Lane lane) {
         // The decision log can read a screen's rows on its own thread, so they stay on the heap.
         this.rows = lane == Lane.SWEEP ? new RowArchive() : new ArrayList<>(4);
         this.stages = stages;
@@ -50,7 +51,7 @@ public final class RowLedger {
         return parkedCount;
     }
 
-    /** Returns how many rows have passed at least one stage. */
+    /** Returns how many rows have a score. */
     public int getCheckpointedCount() {
         return checkpointedCount;
     }
@@ -65,7 +66,22 @@ public final class RowLedger {
     /** Queues a row for its next stage. {@code replacedAttempt} is the one from which it moves. */
     void queueRow(Row row, @Nullable Attempt replacedAttempt, long nowNanos) {
         setState(row, Row.State.QUEUED, replacedAttempt);
-        stages.get(row.stageIndex).addRow(row, nowNanos);
+        StageExecution stage = stages.getOrCreateStage(row);
+        row.stage = stage;
+        stage.addRow(row, nowNanos);
+    }
+
+    /** Moves each queued row to its stage under the current plan. */
+    void requeueWaitingRows(long nowNanos) {
+        for (StageExecution stage : List.copyOf(stages.getAll())) {
+            for (Row row : List.copyOf(stage.getRows())) {
+                StageExecution newStage = stages.getOrCreateStage(row);
+                if (!newStage.equals(stage)) {
+                    queueRow(row, row.attempt, nowNanos);
+                    newStage.continueWaitOf(stage);
+                }
+            }
+        }
     }
 
     void assignRow(Row row, Attempt attempt) {
@@ -88,19 +104,21 @@ public final class RowLedger {
         setState(row, Row.State.FAILED, null);
     }
 
-    /** Records that the row has its scores below {@code stageIndex}. An owner that runs later stages too keeps it. */
-    void advanceRow(Row row, int stageIndex, long nowNanos) {
+    /** Records that the row has the scores of {@code scorers} too, and queues it unless its owner has more to run. */
+    void advanceRow(Row row, ScorerSet scorers, long nowNanos) {
+        addKnownScorers(row, scorers);
         boolean keepsOwner = row.state == Row.State.PARKED
                 || (row.state == Row.State.RUNNING
-                        && requireNonNull(row.attempt).getEndStageIndex() > stageIndex);
-        if (!keepsOwner) {
-            holdRow(row);
-        }
-        checkpointedCount += row.stageIndex == 0 ? 1 : 0;
-        row.stageIndex = stageIndex;
+                        && requireNonNull(row.attempt).canAdvance(row));
         if (!keepsOwner) {
             queueRow(row, null, nowNanos);
         }
+    }
+
+    /** Like {@link #advanceRow}, for a row that the caller queues or finishes next. */
+    void addKnownScorers(Row row, ScorerSet scorers) {
+        checkpointedCount += row.knownScorers.isEmpty() && !scorers.isEmpty() ? 1 : 0;
+        row.knownScorers = row.knownScorers.plus(scorers);
     }
 
     void finishRow(Row row, RuleMatcher.Match match) {
@@ -108,8 +126,7 @@ public final class RowLedger {
             throw new IllegalStateException("row_key=" + row.getKey() + " is joined twice");
         }
         setState(row, Row.State.JOINED, null);
-        checkpointedCount += row.stageIndex == 0 ? 1 : 0;
-        row.stageIndex = row.scores.length;
+
         row.match = match;
         saveVerdict(row);
     }
@@ -136,6 +153,7 @@ public final class RowLedger {
             if (row.state == Row.State.JOINED
                     || (row.state == Row.State.RUNNING
                             && requireNonNull(row.attempt).task.getFragment().hasJoin())) {
+                row.demand = null;
                 queueRow(row, null, nowNanos);
             }
         }
@@ -149,8 +167,32 @@ public final class RowLedger {
             staleCount--;
             Row row = ((RowArchive) rows).restoreRow(index);
             row.state = Row.State.HELD;
+            row.demand = null;
             queueRow(row, null, nowNanos);
         }
+    }
+
+    /** Discards the verdict of one joined row, and returns the row, which the caller then holds. */
+    Row reopenRow(int index) {
+        Row row = rows instanceof RowArchive archive ? archive.restoreRow(index) : rows.get(index);
+        if (row.state != Row.State.JOINED) {
+            throw new IllegalStateException(
+                    "row_key=%s has state=%s, expected JOINED".formatted(row.getKey(), row.state));
+        }
+        holdRow(row);
+        return row;
+    }
+
+    /** Forgets the demands of the rows that are not joined, because they were found under another rule version. */
+    void discardDemands(long nowNanos) {
+        BitSet archivedIndexes = rows instanceof RowArchive archive ? archive.getArchivedIndexes() : new BitSet(0);
+        for (int index = archivedIndexes.nextClearBit(0);
+                index < rows.size();
+                index = archivedIndexes.nextClearBit(index + 1)) {
+            Row row = rows.get(index);
+            row.demand = row.state == Row.State.JOINED ? row.demand : null;
+        }
+        requeueWaitingRows(nowNanos);
     }
 
     /** Throws {@link ClassCastException} unless this is the ledger of a sweep's part. */
@@ -160,7 +202,8 @@ public final class RowLedger {
 
     private void setState(Row row, Row.State state, @Nullable Attempt attempt) {
         if (row.state == Row.State.QUEUED) {
-            stages.get(row.stageIndex).removeRow(row);
+            requireNonNull(row.stage).removeRow(row);
+            row.stage = null;
         }
         addToCount(row.state, -1);
         addToCount(state, 1);
@@ -181,7 +224,7 @@ public final class RowLedger {
     /** Throws {@link IllegalStateException} unless the queues and owners account for every row. It follows each rewrite. */
     void checkCoverage() {
         int coveredCount = heldCount + runningCount + parkedCount + finishedCount;
-        for (StageExecution stage : stages) {
+        for (StageExecution stage : stages.getAll()) {
             coveredCount += stage.getRows().size();
         }
         if (coveredCount != rows.size()) {
@@ -197,8 +240,9 @@ public final class RowLedger {
     /** {@code findQuery} tells apart the screens that share a ledger, which can have equal rows. */
     void checkEveryRow(Function<Row, Object> findQuery) {
         checkCoverage();
-        List<Set<Row>> queuedRows =
-                stages.stream().map(stage -> Set.copyOf(stage.getRows())).toList();
+        List<Set<Row>> queuedRows = stages.getAll().stream()
+                .map(stage -> Set.copyOf(stage.getRows()))
+                .toList();
         record QueryRow(Object query, RowKey key) {}
         Set<QueryRow> runningRows = new HashSet<>();
         for (Row row : rows) {
@@ -208,7 +252,7 @@ public final class RowLedger {
                 throw new IllegalStateException("the query's tasks have row_key=" + row.getKey() + " twice");
             }
             boolean isCovered = switch (row.state) {
-                case QUEUED -> queuedRows.get(row.stageIndex).contains(row);
+                case QUEUED -> queuedRows.get(requireNonNull(row.stage).index).contains(row);
                 case RUNNING ->
                     row.attempt != null && row.attempt.task.isResponsible() && row.attempt.rows.contains(row);
                 case JOINED -> row.match != null;

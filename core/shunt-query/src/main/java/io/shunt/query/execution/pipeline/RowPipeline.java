@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Failure;
@@ -22,8 +23,9 @@ import io.shunt.query.execution.screen.ScreenGroup;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
+import io.shunt.query.plan.PhysicalPlan;
 import io.shunt.query.plan.Plan;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 import io.shunt.query.reuse.ResultReuse;
 import io.shunt.query.reuse.ReuseSession;
 import io.shunt.query.scoring.ScoreRecovery;
@@ -49,7 +51,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final DeltaService deltas;
     private final ScanParser parser;
     private final Listener listener;
-    private final List<StageExecution> stages;
+    private final AdaptivePlan plan;
+    private final PipelineStages stages;
     private final RowLedger ledger;
     private final ScoreFailures scoreFailures;
     private final VerdictRebaser rebaser;
@@ -58,10 +61,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final QueryDeadlines deadlines;
     private final BatchTiming timing;
 
-    private Plan plan;
     private @Nullable RecallComparison comparison;
     private LongSupplier deltaSilence = () -> 0;
-    private double expectedRowCount;
+
     private long inputKnownNanos = RequestTimeline.NOT_REACHED;
     /** Background work reads it, to stop early. */
     private volatile boolean closed;
@@ -82,7 +84,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
             DeltaService deltas,
             ResultReuse results,
             ScanParser parser,
-            Plan plan,
+            Plan logicalPlan,
             ClientRequest request,
             PlanHistory history,
             Listener listener) {
@@ -91,7 +93,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
         this.deltas = deltas;
         this.parser = parser;
-        this.plan = plan;
+        this.plan = new AdaptivePlan(this, scheduler, logicalPlan);
         this.deadlines = new QueryDeadlines(scheduler.getConfig(), request);
         this.timing = new BatchTiming(this, scheduler, deadlines);
         this.history = history;
@@ -100,7 +102,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.queryHash = request.message().hasSweep()
                 ? Long.hashCode(request.message().getSweep().getQueryId())
                 : Objects.hash(request.key().requestId(), request.arrivalNanos());
-        this.stages = scheduler.createStages(this, plan);
+        this.stages = new PipelineStages(this, scheduler);
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas);
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
@@ -110,9 +112,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
     }
 
-    /** Throws {@code OVERLOADED} unless the lane has capacity for about {@code rowCount} more rows. */
-    public void admit(double rowCount, long nowNanos) {
-        expectedRowCount = rowCount;
+    /** Throws {@code OVERLOADED} unless the lane has capacity for the planned rows. */
+    public void admit(long nowNanos) {
         scheduler.getAdmission().admit(this, nowNanos);
     }
 
@@ -123,8 +124,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     public boolean canShare(ClientRequest request, int rowCount) {
         SchedulerConfig config = scheduler.getConfig();
         CostModel model = scheduler.getCostModel();
-        double rowNanos = (stages.size() - 1) * model.getScoreCosts().getMeanCpuNanos()
-                + model.getJoinCosts().getMeanCpuNanos();
+        double rowNanos = model.predictNeededScoreNanos() + model.getJoinCosts().getMeanCpuNanos();
         int totalRowCount = ledger.getRows().size() + rowCount;
         return totalRowCount * rowNanos < config.exchangeCpuNanos
                 && totalRowCount <= config.maxBatchRowCount
@@ -153,7 +153,11 @@ public final class RowPipeline implements AdmissionController.Candidate {
     /** Adds a row that the caller holds until it {@linkplain #startRow starts} it, unless another query has a result for it. */
     public Row addRow(RowKey key, ByteString payload) {
         memory.reserve((long) payload.size() + MemoryBudget.ROW_OVERHEAD_BYTES);
-        var row = new Row(key, payload, parser.locateFields(payload), stages.size() - 1);
+        var row = new Row(
+                key,
+                payload,
+                parser.locateFields(payload),
+                getPlan().getSnapshot().scorerNames().size());
         ledger.addRow(row);
         reuse.addRow(row);
         return row;
@@ -169,7 +173,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         } else {
             ledger.queueRow(row, null, nowNanos);
         }
-        scoreFailures.dispatchIsolatedRows(stages, nowNanos);
+        scoreFailures.dispatchIsolatedRows(stages.getAll(), nowNanos);
     }
 
     /** Notes that every row has been added. */
@@ -192,7 +196,10 @@ public final class RowPipeline implements AdmissionController.Candidate {
         try {
             step.run();
             if (!closed) {
-                scoreFailures.dispatchIsolatedRows(stages, nowNanos);
+                if (!isInputKnown() || ledger.getUnfinishedCount() > 0) {
+                    plan.review(nowNanos);
+                }
+                scoreFailures.dispatchIsolatedRows(stages.getAll(), nowNanos);
             }
         } catch (RuntimeException e) {
             fail(QueryExecution.toFailure(e));
@@ -203,8 +210,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
         }
     }
 
-    public Attempt startAttempt(WorkerTask task, int stageIndex, @Nullable Attempt replacedAttempt) {
-        return new Attempt(this, task, stageIndex, replacedAttempt);
+    /** {@code knownScorers} are those whose scores the rows of {@code task} have already. */
+    public Attempt startAttempt(WorkerTask task, ScorerSet knownScorers, @Nullable Attempt replacedAttempt) {
+        return new Attempt(this, task, knownScorers, replacedAttempt);
     }
 
     /** Counts {@code bytes} until the pipeline closes, or throws {@link ShuntException}. */
@@ -213,7 +221,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     }
 
     /** Queues exactly the rows that {@code attempt} owns again. */
-    void replaceAttempt(Attempt attempt, Trigger trigger, String reason, long nowNanos) {
+    void replaceAttempt(Attempt attempt, Revision revision, long nowNanos) {
         runStep(nowNanos, () -> {
             List<Row> ownedRows =
                     attempt.rows.stream().filter(row -> row.isOwnedBy(attempt)).toList();
@@ -223,9 +231,10 @@ public final class RowPipeline implements AdmissionController.Candidate {
             if (attempt.moveCount == MAX_MOVE_COUNT) {
                 throw new ShuntException(
                         ErrorCode.DEADLINE_EXCEEDED,
-                        "cause=%s: %s, after move_count=%d".formatted(trigger.getLabel(), reason, MAX_MOVE_COUNT));
+                        "cause=%s: %s, after move_count=%d"
+                                .formatted(revision.getTrigger().getLabel(), revision.getReason(), MAX_MOVE_COUNT));
             }
-            history.addRevision(trigger, reason, attempt.history, ledger.getCheckpointedCount(), nowNanos);
+            plan.recordMove(revision, attempt.history, nowNanos);
             ownedRows.forEach(row -> ledger.queueRow(row, attempt, nowNanos));
             if (attempt.task.getEndNanos() >= 0) {
                 attempt.releaseRows();
@@ -236,16 +245,14 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
     /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid. */
     public void rebase(Plan newPlan, long nowNanos) {
-        history.addRevision(
-                Trigger.VERSION,
-                "rule_version=%d replaces rule_version=%d"
-                        .formatted(
-                                newPlan.getSnapshot().ruleVersion(),
-                                plan.getSnapshot().ruleVersion()),
-                null,
-                ledger.getCheckpointedCount(),
-                nowNanos);
-        plan = newPlan;
+        plan.rebase(newPlan, nowNanos);
+        if (!newPlan.getSnapshot().onDemandScorers().isEmpty()) {
+            ledger.discardDemands(nowNanos);
+            scoreFailures.retryOnDemandFailures(nowNanos);
+            if (ledger.getUnfinishedCount() > 0) {
+                scheduler.getAdmission().add(this);
+            }
+        }
         // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
         // of a screen that a shared pipeline has already answered.
         if (isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
@@ -279,6 +286,18 @@ public final class RowPipeline implements AdmissionController.Candidate {
         }
     }
 
+    /**
+     * Has one joined row joined again, after it has been scored by {@code comparedScorers} too. The {@link VerdictRebaser} must
+     * have released it.
+     */
+    public void rejoinRow(int rowIndex, ScorerSet comparedScorers, long nowNanos) {
+        Row row = ledger.reopenRow(rowIndex);
+        row.comparedScorers = comparedScorers;
+        row.demand = null;
+        scheduler.getAdmission().add(this);
+        startRow(row, nowNanos);
+    }
+
     public void fail(Failure failure) {
         if (!closed) {
             close();
@@ -290,7 +309,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     public void close() {
         if (!closed) {
             closed = true;
-            stages.forEach(StageExecution::clear);
+            stages.getAll().forEach(StageExecution::clear);
             scoreFailures.cancelRecoveries();
             reuse.releaseClaims();
             scheduler.getAdmission().remove(this);
@@ -345,6 +364,14 @@ public final class RowPipeline implements AdmissionController.Candidate {
     }
 
     public Plan getPlan() {
+        return plan.getLogicalPlan();
+    }
+
+    public PhysicalPlan getPhysicalPlan() {
+        return plan.getPhysicalPlan();
+    }
+
+    public AdaptivePlan getAdaptivePlan() {
         return plan;
     }
 
@@ -384,8 +411,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return timing;
     }
 
-    boolean isRebasing() {
-        return !rebaser.isCurrent();
+    public VerdictRebaser getRebaser() {
+        return rebaser;
     }
 
     @Override
@@ -405,9 +432,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
     @Override
     public double estimateUnreadRowCount() {
-        return isInputKnown()
-                ? 0
-                : Math.max(0, expectedRowCount - ledger.getRows().size()) * reuse.predictJoinShare();
+        return plan.estimateUnreadRowCount();
     }
 
     @Override

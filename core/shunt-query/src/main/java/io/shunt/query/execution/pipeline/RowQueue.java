@@ -9,13 +9,17 @@ final class RowQueue {
     private final NavigableSet<StageExecution> stages = new TreeSet<>(RowQueue::compareStages);
     private double scoreWorkNanos;
     private double joinWorkNanos;
+    private int rowCount;
 
     private static int compareStages(StageExecution left, StageExecution right) {
         int order = Long.compare(
                 left.pipeline.getDeadlines().getFirstNanos(),
                 right.pipeline.getDeadlines().getFirstNanos());
         order = order != 0 ? order : Long.compare(left.pipeline.sequence, right.pipeline.sequence);
-        return order != 0 ? order : Integer.compare(right.stageIndex, left.stageIndex);
+        // The rows that are nearest to their verdicts go first.
+        order = order != 0 ? order : Integer.compare(right.knownScorers.size(), left.knownScorers.size());
+        order = order != 0 ? order : Integer.compare(left.pendingScorers.size(), right.pendingScorers.size());
+        return order != 0 ? order : Integer.compare(left.index, right.index);
     }
 
     NavigableSet<StageExecution> getStages() {
@@ -29,16 +33,16 @@ final class RowQueue {
 
     /** Returns how many rows of other pipelines are queued behind those of {@code pipeline}. */
     int countLaterRows(RowPipeline pipeline) {
-        int rowCount = 0;
+        int laterCount = 0;
         for (StageExecution stage : stages.reversed()) {
             if (stage.pipeline.equals(pipeline)
                     || stage.pipeline.getDeadlines().getFirstNanos()
                             < pipeline.getDeadlines().getFirstNanos()) {
                 break;
             }
-            rowCount += stage.getRows().size();
+            laterCount += stage.getRows().size();
         }
-        return rowCount;
+        return laterCount;
     }
 
     void addStage(StageExecution stage) {
@@ -54,9 +58,20 @@ final class RowQueue {
         }
     }
 
-    void addWork(double scoreNanos, double joinNanos) {
-        scoreWorkNanos += scoreNanos;
-        joinWorkNanos += joinNanos;
+    void addRow(Row row) {
+        rowCount++;
+        scoreWorkNanos += row.scoreWorkNanos;
+        joinWorkNanos += row.joinWorkNanos;
+    }
+
+    void removeRow(Row row) {
+        rowCount--;
+        scoreWorkNanos -= row.scoreWorkNanos;
+        joinWorkNanos -= row.joinWorkNanos;
+    }
+
+    int getRowCount() {
+        return rowCount;
     }
 
     /** Returns whether every queued row may wait for others to fill its batch. */

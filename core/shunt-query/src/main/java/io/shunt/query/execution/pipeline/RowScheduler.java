@@ -1,7 +1,9 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.NodePool;
@@ -9,10 +11,9 @@ import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.cost.Work;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.plan.Fragment;
-import io.shunt.query.plan.Plan;
-import io.shunt.query.plan.Stage;
-import java.util.ArrayList;
-import java.util.List;
+import io.shunt.query.plan.PlannedFragment;
+import io.shunt.query.plan.Site;
+import io.shunt.query.replan.Reoptimizer;
 
 /**
  * Binds the queued rows of one lane to workers as late as possible. A worker gets a short batch only when it has
@@ -29,6 +30,7 @@ public final class RowScheduler {
     private final RowQueue scoreQueue = new RowQueue();
     private final RowQueue joinQueue = new RowQueue();
     private long pipelineCount;
+    private double meanQueuedRowCount = 1;
 
     public RowScheduler(Lane lane, SchedulerConfig config, CostModel model, NodeSelector selector, TaskTracker tasks) {
         this.lane = lane;
@@ -59,14 +61,17 @@ public final class RowScheduler {
         return pipelineCount++;
     }
 
-    List<StageExecution> createStages(RowPipeline pipeline, Plan plan) {
-        List<StageExecution> stages = new ArrayList<>(plan.getStages().size());
-        for (Stage stage : plan.getStages()) {
-            int remainingScorerCount = plan.getStages().size() - 1 - stage.index();
-            stages.add(new StageExecution(
-                    pipeline, stage.index(), remainingScorerCount, stage.isJoin() ? joinQueue : scoreQueue, model));
-        }
-        return stages;
+    Reoptimizer getReoptimizer() {
+        return tasks.getReoptimizer();
+    }
+
+    RowQueue getQueue(ScorerSet pendingScorers) {
+        return pendingScorers.isEmpty() ? joinQueue : scoreQueue;
+    }
+
+    /** Returns how many rows have lately waited for scoring when a batch left. */
+    double getMeanQueuedRowCount() {
+        return meanQueuedRowCount;
     }
 
     int countLaterRows(RowPipeline pipeline) {
@@ -76,7 +81,11 @@ public final class RowScheduler {
     /** Sends every batch that a worker can take now. Joins go first, so a busy join tier is given no scoring. */
     public void dispatch(long nowNanos) {
         dispatchQueue(joinQueue, nowNanos);
+        int queuedRowCount = scoreQueue.getRowCount();
         dispatchQueue(scoreQueue, nowNanos);
+        if (scoreQueue.getRowCount() < queuedRowCount) {
+            meanQueuedRowCount = Estimates.updateSlow(meanQueuedRowCount, queuedRowCount);
+        }
     }
 
     private void dispatchQueue(RowQueue queue, long nowNanos) {
@@ -117,22 +126,20 @@ public final class RowScheduler {
         NO_FREE_NODE
     }
 
+    /** Sends a batch to the planned pool, or to the other if that has no worker for it. */
     private Outcome dispatchBatch(RowQueue queue, StageExecution head, Work work, double backlogNanos, long nowNanos) {
-        if (head.getRemainingScorerCount() == 0) {
+        if (head.pendingScorers.isEmpty()) {
             return dispatchToPool(model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         }
-        RowPipeline pipeline = head.pipeline;
-        boolean prefersIntake = model.prefersIntake(
-                work.withoutJoin(),
-                head.getRows().getFirst().scoreWorkNanos,
-                pipeline.getDeadlineNanos() - nowNanos,
-                pipeline.getDeadlines().getMaxBatchNanos());
+        boolean prefersIntake = getPlannedFragment(head).site() == Site.INTAKE_POOL
+                && !model.isTooUrgentForIntake(
+                        head.getRows().getFirst().scoreWorkNanos, head.pipeline.getDeadlineNanos() - nowNanos);
         Outcome outcome = dispatchToPool(
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         if (outcome == Outcome.SENT
                 || outcome == Outcome.BATCH_NOT_FULL
                 || (outcome == Outcome.NO_FREE_NODE
-                        && (prefersIntake ? isStillRunning(head) : !model.isScoringWorthAnExchange()))) {
+                        && (prefersIntake ? isStillRunning(head) : !model.exceedsExchangeCost(head.pendingScorers)))) {
             return outcome;
         }
         Outcome otherOutcome = dispatchToPool(
@@ -175,17 +182,20 @@ public final class RowScheduler {
                         || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
             stage = queue.getStages().higher(stage);
         }
-        task.send(config.batchOverrunNanos, fragment.getScorerCount() == 0 ? 0 : model.getScoreWaitNanos());
+        task.send(config.batchOverrunNanos, model.getScoreWaitNanos(fragment.scorers()));
         return Outcome.SENT;
     }
 
-    /** Fuses all the stages that the pool can run, unless one row would then outlast a batch without a checkpoint. */
+    /** Returns the pending scorers of the next planned fragment. On a join worker, the last of them are fused with the join. */
     private Fragment createFragment(NodePool pool, StageExecution head) {
-        double scorerNanos = pool.predictRunNanos(new Work(head.getRows().getFirst().scoreWorkNanos, 0));
-        int scorerCount = (int) Math.min(
-                head.getRemainingScorerCount(),
-                Math.max(1, head.pipeline.getDeadlines().getMaxBatchNanos() / scorerNanos));
-        boolean joins = scorerCount == head.getRemainingScorerCount() && pool.equals(model.getJoinPool());
-        return head.pipeline.getPlan().createFragment(head.stageIndex, head.stageIndex + scorerCount + (joins ? 1 : 0));
+        ScorerSet scorers = head.pendingScorers.isEmpty()
+                ? ScorerSet.NONE
+                : head.pendingScorers.intersect(getPlannedFragment(head).scorers());
+        boolean joins = scorers.size() == head.pendingScorers.size() && pool.equals(model.getJoinPool());
+        return head.pipeline.getPlan().createFragment(scorers, joins);
+    }
+
+    private static PlannedFragment getPlannedFragment(StageExecution stage) {
+        return stage.pipeline.getPhysicalPlan().getFirstFragment(stage.pendingScorers);
     }
 }

@@ -4,26 +4,31 @@ import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.FailedRow;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.FailedRows;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.execution.task.RowResults;
+import io.shunt.query.plan.Snapshot;
 import io.shunt.query.scoring.ScoreRecovery;
 import io.shunt.query.scoring.SuspectedRows;
 import io.shunt.query.scoring.UnscoredRow;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.stream.IntStream;
 
 /**
  * The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. A query with
  * several {@linkplain SuspectedRows suspected rows} probably has more, so all of its unscored rows then run in isolation.
+ *
+ * <p>A plan may run an {@code on_demand} scorer before it knows that a row needs it. Such a failure is dropped, and the row is joined without
+ * that score.
  */
 public final class ScoreFailures {
 
@@ -44,14 +49,17 @@ public final class ScoreFailures {
     private final ScoreRecovery recovery;
     private final RowPipeline pipeline;
     private final boolean listsFailedRows;
-    private final Map<Row, Cancellable> recoveryByRow = new LinkedHashMap<>();
-    private final Map<Row, FailedRowRecord> recordByFailedRow = new HashMap<>();
+    private final Map<Row, RowRecovery> recoveryByRow = new LinkedHashMap<>();
+    private final Map<Row, FailedRowRecord> recordByFailedRow = new LinkedHashMap<>();
 
     /** The workers that score only other queries for now. */
     private final Map<String, Long> pauseEndNanosByNodeId = new HashMap<>();
 
     /** Held rows that wait for one of the isolated requests. */
     private final SequencedSet<Row> isolationQueue = new LinkedHashSet<>();
+
+    /** The scorers whose processes a row of this query may have harmed. */
+    private ScorerSet suspectedScorers = ScorerSet.NONE;
 
     private int isolatedRequestCount;
     private int newSuspectCount;
@@ -63,10 +71,15 @@ public final class ScoreFailures {
         this.listsFailedRows = listsFailedRows;
     }
 
-    /** Takes a new row if an earlier query's failure keeps it from the shared processes, and returns whether it did. */
+    /** Takes a held row if an earlier query's failure keeps it from the shared processes, and returns whether it did. */
     boolean interceptRow(Row row, long nowNanos) {
-        boolean isSuspected = recovery.getSuspectedRows().containsRow(row.getKey());
-        knownSuspectCount += isSuspected ? 1 : 0;
+        ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(row.getKey());
+        row.failedScorers = row.failedScorers.plus(rowSuspectedScorers);
+        boolean isSuspected = rowSuspectedScorers.containsAny(listMissingScorers(row));
+        if (isSuspected) {
+            knownSuspectCount++;
+            suspectedScorers = suspectedScorers.plus(rowSuspectedScorers);
+        }
         if (failIfQuarantined(row, nowNanos)) {
             return true;
         }
@@ -74,6 +87,11 @@ public final class ScoreFailures {
             isolationQueue.add(row);
         }
         return isSuspected;
+    }
+
+    /** Returns the scorers that the row is known to need, and whose scores it lacks. */
+    private ScorerSet listMissingScorers(Row row) {
+        return row.listRequiredScorers(pipeline.getPlan()).minus(row.knownScorers);
     }
 
     /** Returns false if a replica that scores what it reads could meet a suspected row. */
@@ -87,13 +105,16 @@ public final class ScoreFailures {
                 && nowNanos < pauseEndNanosByNodeId.getOrDefault(node.getId(), Long.MIN_VALUE);
     }
 
-    /** Takes the rows that must run in isolation from the scoring stages among {@code stages}, and starts the next of them. */
+    /** Takes the rows that must run in isolation from {@code stages}, and starts the next of them. */
     void dispatchIsolatedRows(List<StageExecution> stages, long nowNanos) {
         boolean isolatesAll = newSuspectCount >= MAX_NEW_SUSPECT_COUNT || knownSuspectCount >= MAX_KNOWN_SUSPECT_COUNT;
-        for (int stageIndex = 0; isolatesAll && stageIndex < stages.size() - 1; stageIndex++) {
-            for (Row row : List.copyOf(stages.get(stageIndex).getRows())) {
-                pipeline.getLedger().holdRow(row);
-                isolationQueue.add(row);
+        ScorerSet isolatedScorers = isolatesAll ? suspectedScorers : ScorerSet.NONE;
+        for (int index = 0; isolatesAll && index < stages.size(); index++) {
+            if (stages.get(index).pendingScorers.containsAny(isolatedScorers)) {
+                for (Row row : List.copyOf(stages.get(index).getRows())) {
+                    pipeline.getLedger().holdRow(row);
+                    isolationQueue.add(row);
+                }
             }
         }
         while (!isolationQueue.isEmpty() && isolatedRequestCount < MAX_ISOLATED_REQUEST_COUNT) {
@@ -101,54 +122,60 @@ public final class ScoreFailures {
             if (row.state != Row.State.HELD) {
                 continue;
             }
-            if (isolatesAll || recovery.getSuspectedRows().containsRow(row.getKey())) {
-                var listener = new RowRecovery(row, /* isNewSuspect= */ false);
-                listener.isCounted = true;
+            ScorerSet unsafeScorers =
+                    isolatedScorers.plus(recovery.getSuspectedRows().findScorers(row.getKey()));
+            if (unsafeScorers.containsAny(listMissingScorers(row))) {
+                RowRecovery rowRecovery = createRecovery(row, /* isNewSuspect= */ false);
+                rowRecovery.isCounted = true;
                 isolatedRequestCount++;
-                recoveryByRow.put(
-                        row,
-                        recovery.isolateRow(
-                                describeRow(row), pipeline.getDeadlines().getRowDeadlineNanos(row), listener));
+                rowRecovery.request = recovery.isolateRow(
+                        describeRow(row), pipeline.getDeadlines().getRowDeadlineNanos(row), rowRecovery);
             } else {
+                row.failedScorers = row.failedScorers.plus(unsafeScorers);
                 pipeline.getLedger().queueRow(row, null, nowNanos);
             }
         }
     }
 
-    /** Fails a row if it is quarantined, and returns whether it is. */
+    /** Fails a row if it is quarantined for a scorer that it needs, and returns whether it did. */
     private boolean failIfQuarantined(Row row, long nowNanos) {
         ScoreFailure failure = recovery.findQuarantinedFailure(
                 getScorerDigest(), row.getKey(), pipeline.getDeadlines().getRowDeadlineNanos(row) - nowNanos);
-        if (failure != null) {
+        if (failure == null) {
+            return false;
+        }
+        row.failedScorers = row.failedScorers.plus(ScorerSet.of(failure.getScorerIndex()));
+        boolean isNeeded = listMissingScorers(row).contains(failure.getScorerIndex());
+        if (isNeeded) {
             failRow(row, failure);
         }
-        return failure != null;
+        return isNeeded;
     }
 
     /** Takes a row from its owner after {@code attempt} could not score it, unless the row should move with its batch. */
     void onFailure(Row row, Attempt attempt, ScoreFailure failure, long nowNanos) {
         NodeModel node = attempt.task.getNode();
+        recordNodeFault(node, attempt, failure, nowNanos);
+        if (!row.listRequiredScorers(pipeline.getPlan()).contains(failure.getScorerIndex())) {
+            dropFailure(row, attempt, failure, nowNanos);
+            return;
+        }
         boolean isQueryPaused = failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED;
         if (isQueryPaused || failure.getCause() == ScoreFailure.Cause.SUSPECTED) {
             pauseEndNanosByNodeId.put(node.getId(), nowNanos + NodeModel.SCORER_PAUSE_NANOS);
         }
         if (isQueryPaused || failure.getCause() == ScoreFailure.Cause.UNAVAILABLE) {
-            if (!isQueryPaused) {
-                node.recordScorerPause(nowNanos);
-            }
+
             if (attempt.moveCount >= MAX_BATCH_MOVE_COUNT && row.isOwnedBy(attempt)) {
                 // The row waits for a worker until its deadline, so these moves must not reach their limit.
                 pipeline.getLedger().queueRow(row, null, nowNanos);
             }
             return;
         }
-        if (RowResults.isScorerFault(failure)) {
-            node.recordScorerFault(getScorerDigest(), nowNanos);
-            if (attempt.moveCount < MAX_BATCH_MOVE_COUNT) {
-                return;
-            }
+        if (RowResults.isScorerFault(failure) && attempt.moveCount < MAX_BATCH_MOVE_COUNT) {
+            return;
         }
-        if (row.isFinished() || row.stageIndex != attempt.stageIndex || isRecovering(row)) {
+        if (row.isFinished() || row.knownScorers.contains(failure.getScorerIndex()) || isRecovering(row)) {
             if (row.isOwnedBy(attempt)) {
                 // Another attempt has scored the row, and its owner will not run the later stages.
                 pipeline.getLedger().queueRow(row, null, nowNanos);
@@ -157,31 +184,89 @@ public final class ScoreFailures {
         }
         pipeline.getLedger().holdRow(row);
         boolean isNewSuspect = failure.getCause() == ScoreFailure.Cause.SUSPECTED;
-        newSuspectCount += isNewSuspect ? 1 : 0;
-        recoveryByRow.put(
-                row,
-                recovery.recoverRow(
-                        describeRow(row),
-                        node.getId(),
-                        failure,
-                        pipeline.getDeadlines().getRowDeadlineNanos(row),
-                        new RowRecovery(row, isNewSuspect)));
+        if (isNewSuspect) {
+            newSuspectCount++;
+            suspectedScorers = suspectedScorers.plus(ScorerSet.of(failure.getScorerIndex()));
+        }
+        RowRecovery rowRecovery = createRecovery(row, isNewSuspect);
+        rowRecovery.request = recovery.recoverRow(
+                describeRow(row), node.getId(), failure, pipeline.getDeadlines().getRowDeadlineNanos(row), rowRecovery);
+    }
+
+    private void recordNodeFault(NodeModel node, Attempt attempt, ScoreFailure failure, long nowNanos) {
+        ScorerSet scorer = ScorerSet.of(failure.getScorerIndex());
+        switch (failure.getCause()) {
+            case UNAVAILABLE -> node.recordScorerPause(scorer, nowNanos);
+            case BROKEN -> node.recordScorerFault(getScorerDigest(), scorer, nowNanos);
+            case OTHER_SCORERS ->
+                node.recordScorerFault(
+                        getScorerDigest(), attempt.task.getFragment().scorers(), nowNanos);
+            default -> {}
+        }
+    }
+
+    /** Lets a row continue without a scorer that it is not known to need. */
+    private void dropFailure(Row row, Attempt attempt, ScoreFailure failure, long nowNanos) {
+        row.failedScorers = row.failedScorers.plus(ScorerSet.of(failure.getScorerIndex()));
+        if (row.isOwnedBy(attempt)) {
+            pipeline.getLedger().queueRow(row, null, nowNanos);
+        }
+    }
+
+    /** Starts again each row that has failed, or is being recovered, for an {@code on_demand} scorer. The new rule version may not need it. */
+    void retryOnDemandFailures(long nowNanos) {
+        Snapshot snapshot = pipeline.getPlan().getSnapshot();
+        List<Row> rows = new ArrayList<>();
+        for (RowRecovery rowRecovery : List.copyOf(recoveryByRow.values())) {
+            if (rowRecovery.scorers.containsAny(snapshot.onDemandScorers())) {
+                rowRecovery.cancel();
+                rows.add(rowRecovery.row);
+            }
+        }
+        List<String> onDemandNames = snapshot.onDemandScorers().selectNames(snapshot.scorerNames());
+        for (Row row : List.copyOf(recordByFailedRow.keySet())) {
+            if (onDemandNames.contains(getFailure(row).getScorer())) {
+                recordByFailedRow.remove(row);
+                pipeline.getLedger().holdRow(row);
+                rows.add(row);
+            }
+        }
+        rows.forEach(row -> pipeline.startRow(row, nowNanos));
+    }
+
+    /** Replaces any earlier recovery of {@code row}, which another attempt has overtaken. */
+    private RowRecovery createRecovery(Row row, boolean isNewSuspect) {
+        RowRecovery previous = recoveryByRow.get(row);
+        if (previous != null) {
+            previous.cancel();
+        }
+        var rowRecovery = new RowRecovery(row, isNewSuspect);
+        recoveryByRow.put(row, rowRecovery);
+        return rowRecovery;
     }
 
     /** An earlier attempt can still score the row first. */
     private final class RowRecovery implements ScoreRecovery.Listener {
         private final Row row;
-        private final int stageIndex;
+        private final ScorerSet scorers;
 
         private final boolean isNewSuspect;
 
         /** Whether the row counts in {@link #isolatedRequestCount}. */
         private boolean isCounted;
 
+        private Cancellable request = () -> {};
+
         RowRecovery(Row row, boolean isNewSuspect) {
             this.row = row;
-            this.stageIndex = row.stageIndex;
+            this.scorers = listMissingScorers(row);
             this.isNewSuspect = isNewSuspect;
+        }
+
+        void cancel() {
+            request.cancel();
+            releaseRequest();
+            recoveryByRow.remove(row);
         }
 
         private void releaseRequest() {
@@ -201,8 +286,12 @@ public final class ScoreFailures {
                 recoveryByRow.remove(row);
                 newSuspectCount -= isNewSuspect ? 1 : 0;
                 if (row.state == Row.State.HELD) {
-                    System.arraycopy(scores, 0, row.scores, stageIndex, scores.length);
-                    pipeline.getLedger().advanceRow(row, row.scores.length, nowNanos);
+                    for (int position = 0; position < scorers.size(); position++) {
+                        if (!row.knownScorers.contains(scorers.get(position))) {
+                            row.scores[scorers.get(position)] = scores[position];
+                        }
+                    }
+                    pipeline.getLedger().advanceRow(row, scorers, nowNanos);
                 }
             });
         }
@@ -211,6 +300,7 @@ public final class ScoreFailures {
         public void onFailure(ScoreFailure failure, long nowNanos) {
             pipeline.runStep(nowNanos, () -> {
                 releaseRequest();
+                recoveryByRow.remove(row);
                 if (row.state == Row.State.HELD) {
                     failRow(row, failure);
                 }
@@ -233,11 +323,7 @@ public final class ScoreFailures {
 
     private UnscoredRow describeRow(Row row) {
         return new UnscoredRow(
-                new ScoreStage(
-                        getScorerDigest(),
-                        IntStream.range(row.stageIndex, row.scores.length)
-                                .boxed()
-                                .toList()),
+                new ScoreStage(getScorerDigest(), listMissingScorers(row).indexes()),
                 row.getKey(),
                 row.payload,
                 pipeline.queryHash);
@@ -267,6 +353,6 @@ public final class ScoreFailures {
     }
 
     void cancelRecoveries() {
-        recoveryByRow.forEach((_, rowRecovery) -> rowRecovery.cancel());
+        recoveryByRow.forEach((_, rowRecovery) -> rowRecovery.request.cancel());
     }
 }

@@ -1,35 +1,43 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The rows of one query that wait for one stage. It is in its {@link RowQueue} while it has any. */
+/** The rows of one query that have the same scores, and wait for the same scorers and then a join. It is in its {@link RowQueue} while it has any. */
 final class StageExecution {
     final RowPipeline pipeline;
-    final int stageIndex;
-    private final int remainingScorerCount;
+    /** Tells apart the stages of one pipeline. */
+    final int index;
+
+    final ScorerSet knownScorers;
+    final ScorerSet pendingScorers;
+
     private final RowQueue queue;
     private final CostModel model;
     private final Deque<Row> rows = new ArrayDeque<>(2);
     private long waitingSinceNanos;
     private long blockedSinceNanos = Long.MAX_VALUE;
 
-    StageExecution(RowPipeline pipeline, int stageIndex, int remainingScorerCount, RowQueue queue, CostModel model) {
+    StageExecution(
+            RowPipeline pipeline,
+            int index,
+            ScorerSet knownScorers,
+            ScorerSet pendingScorers,
+            RowQueue queue,
+            CostModel model) {
         this.pipeline = pipeline;
-        this.stageIndex = stageIndex;
-        this.remainingScorerCount = remainingScorerCount;
+        this.index = index;
+        this.knownScorers = knownScorers;
+        this.pendingScorers = pendingScorers;
         this.queue = queue;
         this.model = model;
     }
 
     Deque<Row> getRows() {
         return rows;
-    }
-
-    int getRemainingScorerCount() {
-        return remainingScorerCount;
     }
 
     /** Returns the time since a row last left, or since the first one came. */
@@ -40,6 +48,12 @@ final class StageExecution {
     void recordDispatch(long nowNanos) {
         waitingSinceNanos = nowNanos;
         blockedSinceNanos = Long.MAX_VALUE;
+    }
+
+    /** Notes that a row has come from {@code other}. If each revision restarted its wait, frequent ones would starve it. */
+    void continueWaitOf(StageExecution other) {
+        waitingSinceNanos = Math.min(waitingSinceNanos, other.waitingSinceNanos);
+        blockedSinceNanos = Math.min(blockedSinceNanos, other.blockedSinceNanos);
     }
 
     /** Notes that the rows are first in their queue, and that no free worker suits them. */
@@ -54,7 +68,7 @@ final class StageExecution {
 
     /** A row that has moved goes first, since it has lost time. */
     void addRow(Row row, long nowNanos) {
-        row.scoreWorkNanos = row.costRatio * model.getScoreCosts().estimateCpuNanos(row.streamHash);
+        row.scoreWorkNanos = row.costRatio * model.estimateScoreNanos(pendingScorers, row.streamHash);
         row.joinWorkNanos = row.costRatio * model.getJoinCosts().estimateCpuNanos(row.streamHash);
         if (rows.isEmpty()) {
             recordDispatch(nowNanos);
@@ -65,18 +79,27 @@ final class StageExecution {
         } else {
             rows.addFirst(row);
         }
-        queue.addWork((double) remainingScorerCount * row.scoreWorkNanos, row.joinWorkNanos);
+        queue.addRow(row);
     }
 
     void removeRow(Row row) {
         if (!rows.removeFirstOccurrence(row)) {
             throw new IllegalStateException(
-                    "row_key=%s is not queued for stage_index=%d".formatted(row.getKey(), stageIndex));
+                    "row_key=%s is not queued for stage_index=%d".formatted(row.getKey(), index));
         }
-        queue.addWork(-(double) remainingScorerCount * row.scoreWorkNanos, -row.joinWorkNanos);
+        queue.removeRow(row);
         if (rows.isEmpty()) {
             queue.removeStage(this);
         }
+    }
+
+    /**
+     * Estimates the CPU time of {@code scorers}, which are some of the pending ones. A scorer may have proved costlier since the
+     * row was queued. An estimate that is too low costs a replan, and one that is too high only an exchange.
+     */
+    double estimateScoreNanos(Row row, ScorerSet scorers) {
+        float cpuNanos = row.costRatio * model.estimateScoreNanos(scorers, row.streamHash);
+        return scorers.size() == pendingScorers.size() ? Math.max(cpuNanos, row.scoreWorkNanos) : cpuNanos;
     }
 
     void clear() {
@@ -87,12 +110,13 @@ final class StageExecution {
 
     /** Returns whether {@code node} would refuse these rows, although it scores those of other queries. */
     boolean isPausedOn(NodeModel node, long nowNanos) {
-        return remainingScorerCount > 0 && pipeline.getScoreFailures().isPausedOn(node, nowNanos);
+        return !pendingScorers.isEmpty() && pipeline.getScoreFailures().isPausedOn(node, nowNanos);
     }
 
     /** Returns whether the rows of both stages can be in one task. */
     boolean canShareTaskWith(StageExecution other) {
-        return stageIndex == other.stageIndex
+        return knownScorers.equals(other.knownScorers)
+                && pendingScorers.equals(other.pendingScorers)
                 && pipeline.getPlan()
                         .getSnapshot()
                         .equals(other.pipeline.getPlan().getSnapshot());

@@ -19,7 +19,9 @@ import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowIndex;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.task.RowResults;
+import io.shunt.query.replan.Revision;
 import io.shunt.query.replan.TaskStatus;
+import io.shunt.query.replan.Trigger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -157,8 +159,12 @@ final class GroupRead {
             return;
         }
         if (replicas.stream().anyMatch(replica::isFarSlowerThan)) {
-            replica.isPaused = true;
-            startReads(0, nowNanos);
+            scan.getReoptimizer()
+                    .replaceTask(
+                            (revision, _) -> pauseList(replica, revision, nowNanos),
+                            Trigger.TIME,
+                            replica.node + " lists its scans far slower than another replica",
+                            nowNanos);
         } else if (hasStartedTrial) {
             replica.isPaused = replica.pageCount == 1
                     && countActiveLists(/* includesFailing= */ false) > group.getReadQuorum()
@@ -167,6 +173,13 @@ final class GroupRead {
             hasStartedTrial = true;
             startReads(1, nowNanos);
         }
+    }
+
+    private void pauseList(Replica replica, Revision revision, long nowNanos) {
+        Attempt lastAttempt = requireNonNull(replica.task).attempt;
+        pipeline.getAdaptivePlan().recordMove(revision, lastAttempt.history, nowNanos);
+        replica.isPaused = true;
+        startReads(0, nowNanos);
     }
 
     private boolean hasTooManyFailures() {

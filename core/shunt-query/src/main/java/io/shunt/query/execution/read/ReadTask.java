@@ -1,5 +1,6 @@
 package io.shunt.query.execution.read;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.Task;
@@ -10,7 +11,7 @@ import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.task.RowResults;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.task.WorkerTask;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 import org.jspecify.annotations.Nullable;
 
 /** The read of one page from one replica, which may also score as many of its rows as fit into a batch. */
@@ -29,21 +30,21 @@ public final class ReadTask extends WorkerTask {
                 tracker,
                 pipeline.getPlan()
                         .createReadFragment(
-                                scores ? pipeline.getPlan().getStages().size() - 1 : 0),
+                                scores ? pipeline.getPhysicalPlan().shape().scorersBeforeJoin() : ScorerSet.NONE),
                 Lane.SWEEP,
                 replica.node,
                 nowNanos);
         this.replica = replica;
-        this.attempt = pipeline.startAttempt(this, 0, replacedAttempt);
+        this.attempt = pipeline.startAttempt(this, ScorerSet.NONE, replacedAttempt);
     }
 
-    void send(ScanRange range, long timeLimitNanos, double scorerWorkNanos, long scoreWaitNanos) {
+    void send(ScanRange range, long timeLimitNanos, double rowWorkNanos, long scoreWaitNanos) {
         Task.Builder task = getFragment()
                 .createTask()
                 .setRange(range)
                 .setTimeLimitNanos(timeLimitNanos + scoreWaitNanos)
                 .setScorersWait(scoreWaitNanos > 0)
-                .setRowScoreWorkNanos((long) (scorerWorkNanos * getFragment().getScorerCount()));
+                .setRowScoreWorkNanos((long) rowWorkNanos);
         if (getFragment().getScorerCount() > 0) {
             task.addQueryHashes(attempt.pipeline.queryHash);
         }
@@ -69,16 +70,10 @@ public final class ReadTask extends WorkerTask {
     }
 
     @Override
-    protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
+    protected void onReplaced(Revision revision, long nowNanos) {
         RowPipeline pipeline = attempt.pipeline;
         pipeline.runStep(nowNanos, () -> {
-            pipeline.getHistory()
-                    .addRevision(
-                            trigger,
-                            reason,
-                            attempt.history,
-                            pipeline.getLedger().getCheckpointedCount(),
-                            nowNanos);
+            pipeline.getAdaptivePlan().recordMove(revision, attempt.history, nowNanos);
             // The unscored rows of a returned page are queued already.
             if (getState() != State.RETURNED) {
                 replica.onReplaced(attempt, nowNanos);

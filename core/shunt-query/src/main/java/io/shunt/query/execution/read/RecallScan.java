@@ -7,6 +7,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.RowKeySet;
@@ -19,7 +20,7 @@ import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
 import io.shunt.protocol.wire.SweepQuery;
-import io.shunt.query.cost.FilterPlacement;
+import io.shunt.query.cost.DeltaFilterModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.delta.SharedDeltas;
@@ -32,13 +33,12 @@ import io.shunt.query.execution.result.RecallComparison;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
+import io.shunt.query.plan.Site;
 import io.shunt.query.plan.Snapshot;
-import io.shunt.query.replan.Trigger;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -66,7 +66,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     private final RowIndex candidateIndex;
     private Pass pass;
-    private FilterPlacement placement = new FilterPlacement(0, 0);
+
     private long reservedDeltaBytes;
     private int rebaseCount;
     private long startNanos;
@@ -82,6 +82,8 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
         /** Every row is read, and every candidate is joined. */
         boolean isJoined;
+
+        final RecallScores scores = new RecallScores();
 
         Pass(Snapshot snapshot) {
             this.snapshot = snapshot;
@@ -137,8 +139,9 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     private void startPass() {
         loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
             pass.delta = delta;
-            placement =
-                    new FilterPlacement(delta.encoding().size(), delta.index().getHeapBytes());
+            var filter =
+                    new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes());
+            pipeline.getAdaptivePlan().startFilter(filter, deltas.nanoTime());
             ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
             continueReads(deltas.nanoTime());
         });
@@ -196,7 +199,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     @Override
     public Fragment getFragment() {
-        return pipeline.getPlan().createReadFragment(0);
+        return pipeline.getPlan().createReadFragment(ScorerSet.NONE);
     }
 
     @Override
@@ -221,7 +224,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     @Override
     public void addFilter(SliceRequest.Builder request) {
-        if (request.getListsRows() && placement.prefersPushdown()) {
+        if (request.getListsRows() && pipeline.getPhysicalPlan().shape().filterSite() == Site.REPLICA) {
             request.setDelta(requireNonNull(pass.delta).encoding())
                     .addAllScorerNames(pipeline.getPlan().getSnapshot().scorerNames());
         }
@@ -272,7 +275,8 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         }
         pass.rowCount += filtered.rowCount();
         pass.candidateCount += filtered.candidates().size();
-        reviewPlacement(filtered, nowNanos);
+        requireNonNull(pipeline.getAdaptivePlan().findDeltaFilter())
+                .recordSlice(filtered.rowCount(), filtered.candidates().size());
         reader.removeRead(listedSlices.remove().read());
         if (!listedSlices.isEmpty()) {
             filterNextSlice();
@@ -297,19 +301,22 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     /** The input stays open until the last join, because only then is the version of the joins final. */
     private void closeInputIfJoined(long nowNanos) {
-        if (pass.isJoined || !isRead() || pipeline.getLedger().getUnfinishedCount() > 0) {
+        if (pass.isJoined
+                || !isRead()
+                || pipeline.getLedger().getUnfinishedCount() > 0
+                || !pipeline.getRebaser().isCurrent()) {
             return;
         }
         pass.isJoined = true;
         Snapshot joined = pipeline.getPlan().getSnapshot();
         if (joined.ruleVersion() == pass.snapshot.ruleVersion()) {
-            closeInput(null, nowNanos);
+            closeInputIfScored(null, nowNanos);
         } else {
             loadDelta(
                     pass.snapshot.ruleVersion(),
                     joined,
                     ByteString.EMPTY,
-                    delta -> closeInput(
+                    delta -> closeInputIfScored(
                             new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion()), deltas.nanoTime()));
         }
     }
@@ -318,31 +325,35 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         return pass.delta != null && reader.isFinished();
     }
 
+    /** The comparison can need {@code on_demand} scores that the join did not. A row that lacks one is scored and joined again. */
+    private void closeInputIfScored(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
+        if (pass.snapshot.onDemandScorers().isEmpty()) {
+            closeInput(joinDelta, nowNanos);
+            return;
+        }
+        DeltaIndex index = requireNonNull(pass.delta).index();
+        deltas.runInBackground(
+                pass.scores.createSearch(
+                        pipeline, joinDelta == null ? List.of(index) : List.of(index, joinDelta.index())),
+                bindToPass(scorersByRowIndex -> {
+                    if (scorersByRowIndex.isEmpty()) {
+                        closeInput(joinDelta, deltas.nanoTime());
+                        return;
+                    }
+                    pass.isJoined = false;
+                    pipeline.getRebaser().releaseRows(scorersByRowIndex.keySet());
+                    scorersByRowIndex.forEach(
+                            (rowIndex, scorers) -> pipeline.rejoinRow(rowIndex, scorers, deltas.nanoTime()));
+                }),
+                bindToPass(pipeline::fail));
+    }
+
     private void closeInput(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
         // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
         long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
         pipeline.setComparison(new RecallComparison(
-                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot.ruleVersion(), joinDelta, rowCount));
+                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot, joinDelta, rowCount));
         pipeline.closeInput(nowNanos);
-    }
-
-    private void reviewPlacement(FilteredSlice slice, long nowNanos) {
-        boolean preferredPushdown = placement.prefersPushdown();
-        placement.recordSlice(slice.rowCount(), slice.candidates().size());
-        if (placement.prefersPushdown() != preferredPushdown) {
-            String reason = String.format(
-                    Locale.ROOT,
-                    "the delta filter moves to the %s at selectivity=%.3f",
-                    preferredPushdown ? "coordinator" : "replicas",
-                    placement.getSelectivity());
-            pipeline.getHistory()
-                    .addRevision(
-                            Trigger.CARDINALITY,
-                            reason,
-                            null,
-                            pipeline.getLedger().getCheckpointedCount(),
-                            nowNanos);
-        }
     }
 
     /** Returns the number of distinct scans that have been read, candidates or not. */

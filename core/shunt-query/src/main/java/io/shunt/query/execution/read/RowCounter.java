@@ -1,5 +1,6 @@
 package io.shunt.query.execution.read;
 
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRange;
@@ -41,7 +42,7 @@ public final class RowCounter implements SliceReader.Owner {
         Plan plan = Planner.planPart(query, snapshot, topology);
         this.sweep = sweep;
         this.where = Planner.pinWhere(query, snapshot);
-        this.fragment = plan.createReadFragment(0);
+        this.fragment = plan.createReadFragment(ScorerSet.NONE);
         this.reader = new SliceReader(this, tasks, /* maxTasksPerReplica= */ 1);
         for (ScanRange range : ((PlanNode.QuorumScan) plan.getLeaf()).ranges()) {
             reader.addGroup(

@@ -3,6 +3,7 @@ package io.shunt.query.execution.read;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScanRange;
@@ -18,6 +19,7 @@ import io.shunt.query.execution.pipeline.RowScheduler;
 import io.shunt.query.execution.sweep.SweepExecution;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.plan.PlanNode;
+import io.shunt.query.replan.Reoptimizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,9 +55,7 @@ public final class ScanExecution implements PartInput {
 
     @Override
     public void start(long nowNanos) {
-        boolean prefersReplica = model.prefersScoringAtReplica(pipeline.getDeadlineNanos() - nowNanos)
-                && pipeline.getScoreFailures().allowsScoringAtReplica()
-                && !pipeline.getReuse().expectsScoreHits();
+        boolean prefersReplica = pipeline.getPhysicalPlan().shape().scoresAtReplica();
         for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
             var replicas = ReplicaSet.create(topology, range, tasks.getHealth(), random);
             rankReplicas(replicas, nowNanos);
@@ -101,7 +101,10 @@ public final class ScanExecution implements PartInput {
 
     private boolean scoresWell(NodeModel node, long nowNanos) {
         var work = new Work(1, 0);
-        return node.canScore(pipeline.getPlan().getSnapshot().scorerDigest(), nowNanos)
+        return node.canScore(
+                        pipeline.getPlan().getSnapshot().scorerDigest(),
+                        pipeline.getPhysicalPlan().shape().scorersBeforeJoin(),
+                        nowNanos)
                 && !pipeline.getScoreFailures().isPausedOn(node, nowNanos)
                 && node.predictRunNanos(work)
                         <= Estimates.OUTLIER_RATIO * model.getIntakePool().predictRunNanos(work);
@@ -118,6 +121,10 @@ public final class ScanExecution implements PartInput {
         return config;
     }
 
+    Reoptimizer getReoptimizer() {
+        return tasks.getReoptimizer();
+    }
+
     boolean mayReadPage() {
         pageReads.removeIf(task -> !task.isResponsible());
         return pageReads.size() < config.maxPageReadCount
@@ -131,7 +138,8 @@ public final class ScanExecution implements PartInput {
             @Nullable Attempt replacedAttempt,
             long nowNanos) {
         var task = new ReadTask(tasks, pipeline, replica, scores, replacedAttempt, nowNanos);
-        task.send(range, config.batchOverrunNanos, model.getScoreCosts().getMeanCpuNanos(), model.getScoreWaitNanos());
+        ScorerSet scorers = task.getFragment().scorers();
+        task.send(range, config.batchOverrunNanos, model.sumMeanScoreNanos(scorers), model.getScoreWaitNanos(scorers));
         if (!range.getCursor().isEmpty()) {
             pageReads.add(task);
         }

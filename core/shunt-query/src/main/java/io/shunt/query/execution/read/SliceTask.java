@@ -12,7 +12,7 @@ import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 import org.jspecify.annotations.Nullable;
 
 /** The read of one slice from one replica. */
@@ -60,14 +60,13 @@ final class SliceTask extends WorkerTask {
     }
 
     @Override
-    protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
+    protected void onReplaced(Revision revision, long nowNanos) {
         if (isObsolete()) {
             return;
         }
         RowPipeline pipeline = owner.findPipeline();
         if (pipeline != null) {
-            pipeline.getHistory()
-                    .addRevision(trigger, reason, history, pipeline.getLedger().getCheckpointedCount(), nowNanos);
+            pipeline.getAdaptivePlan().recordMove(revision, history, nowNanos);
         }
         read.onReplaced(this, nowNanos);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.PackedRuleCounts;
 import io.shunt.protocol.codec.RowVerdictCodec;
@@ -36,6 +37,7 @@ public final class RowAggregation implements Aggregation {
 
     private final List<Row> rows;
     private final PlanNode.Aggregate operator;
+    private final ScorerSet onDemandScorers;
     private final ScoreFailures scoreFailures;
     private final RowVerdictCodec codec;
     private final @Nullable RecallComparison comparison;
@@ -55,6 +57,7 @@ public final class RowAggregation implements Aggregation {
     public RowAggregation(RowPipeline pipeline, List<Row> rows, RowVerdictCodec codec) {
         this.rows = rows;
         this.operator = pipeline.getPlan().getRoot();
+        this.onDemandScorers = pipeline.getPlan().getSnapshot().onDemandScorers();
         this.scoreFailures = pipeline.getScoreFailures();
         this.codec = codec;
         this.deltas = pipeline.getDeltaService();
@@ -109,8 +112,10 @@ public final class RowAggregation implements Aggregation {
         }
         // A rebase may change the row meanwhile.
         int[] scores = row.scores.clone();
+        ScorerSet omittedScorers = listOmittedScorers(
+                differences == null ? row.getDemand() : differences.peekNext().demand());
         deltas.runInBackground(
-                () -> encodeRow(row, scores, match, new RowVerdictCodec()),
+                () -> encodeRow(row, scores, omittedScorers, match, new RowVerdictCodec()),
                 encoding -> {
                     largeRow = encoding;
                     sender.resume();
@@ -178,7 +183,9 @@ public final class RowAggregation implements Aggregation {
         }
         // The decision log encodes a small screen on the event loop, and tells it by this size.
         rowBytes += isPart ? 0 : MatchPool.estimateHeapBytes(match);
-        return operator.listsClearRows() || match.verdict() != Verdict.CLEAR ? listRow(row, match, summary) : null;
+        return operator.listsClearRows() || match.verdict() != Verdict.CLEAR
+                ? listRow(row, match, row.getDemand(), summary)
+                : null;
     }
 
     private @Nullable ByteString compareRow(Row row, RecallDifferences recall, ResultSummary.Builder summary) {
@@ -186,26 +193,33 @@ public final class RowAggregation implements Aggregation {
         return !difference.isListed()
                 ? null
                 : RowVerdictCodec.addPreviousVerdict(
-                        listRow(row, difference.match(), summary), difference.previousVerdict());
+                        listRow(row, difference.match(), difference.demand(), summary), difference.previousVerdict());
     }
 
     /** Returns the encoding of a row. A part also sends the scan of a flagged one, which its root logs. */
-    private ByteString listRow(Row row, RuleMatcher.Match match, ResultSummary.Builder summary) {
+    private ByteString listRow(Row row, RuleMatcher.Match match, ScorerDemand demand, ResultSummary.Builder summary) {
         if (isPart && match.verdict() != Verdict.CLEAR && (comparison == null || !comparison.isPreview())) {
             summary.addFlaggedScans(row.payload);
         }
-        ByteString encoding = largeRow != null ? largeRow : encodeRow(row, row.scores, match, codec);
+        ByteString encoding =
+                largeRow != null ? largeRow : encodeRow(row, row.scores, listOmittedScorers(demand), match, codec);
         largeRow = null;
         rowListener.accept(row.payload, match);
         return encoding;
     }
 
     /** Also counts the row's rules, unless the query is a recall. Every row that has any is listed. */
-    private ByteString encodeRow(Row row, int[] scores, RuleMatcher.Match match, RowVerdictCodec rowCodec) {
+    private ByteString encodeRow(
+            Row row, int[] scores, ScorerSet omittedScorers, RuleMatcher.Match match, RowVerdictCodec rowCodec) {
         for (int index = 0; comparison == null && index < match.ruleIds().size(); index++) {
             rowCountByRuleId.merge(match.ruleIds().get(index), 1, Integer::sum);
         }
-        return rowCodec.encode(row.getKey(), row.payload, scores, ScorerSet.NONE, match, operator.includesScans());
+        return rowCodec.encode(row.getKey(), row.payload, scores, omittedScorers, match, operator.includesScans());
+    }
+
+    /** A plan may have computed such scores, but the result must not depend on the plan. */
+    private ScorerSet listOmittedScorers(ScorerDemand demand) {
+        return onDemandScorers.minus(demand.scorers());
     }
 
     @Override
@@ -222,10 +236,11 @@ public final class RowAggregation implements Aggregation {
         List<Row> joinedRows = joinedRowCount == rows.size()
                 ? rows
                 : rows.stream().filter(row -> row.state == Row.State.JOINED).toList();
-        return new Decisions(queryId, queryType, snapshot, joinedRowCount, rowBytes, viewAsDecisions(joinedRows));
+        return new Decisions(
+                queryId, queryType, snapshot, joinedRowCount, rowBytes, viewAsDecisions(joinedRows, onDemandScorers));
     }
 
-    private static List<Decisions.Decision> viewAsDecisions(List<Row> joinedRows) {
+    private static List<Decisions.Decision> viewAsDecisions(List<Row> joinedRows, ScorerSet onDemandScorers) {
         return new AbstractList<>() {
             @Override
             public int size() {
@@ -235,9 +250,10 @@ public final class RowAggregation implements Aggregation {
             @Override
             public Decisions.Decision get(int index) {
                 Row row = joinedRows.get(index);
-                Integer[] scores = new Integer[row.scores.length];
+                ScorerSet omittedScorers = onDemandScorers.minus(row.getDemand().scorers());
+                @Nullable Integer[] scores = new Integer[row.scores.length];
                 for (int scorerIndex = 0; scorerIndex < scores.length; scorerIndex++) {
-                    scores[scorerIndex] = row.scores[scorerIndex];
+                    scores[scorerIndex] = omittedScorers.contains(scorerIndex) ? null : row.scores[scorerIndex];
                 }
                 return new Decisions.Decision(row.payload, Arrays.asList(scores), requireNonNull(row.match));
             }

@@ -26,7 +26,7 @@ import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
 import io.shunt.query.plan.Plan;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -127,10 +127,8 @@ public final class ScreenExecution extends QueryExecution {
             if (decoded) {
                 startRows(newPin, null);
             }
-        } else if (started.getPlan().getSnapshot().scorerDigest() != newPin.getScorerDigest()) {
-            PlanHistory history = continueHistory();
-            history.addRevision(Trigger.VERSION, "the pin has other scorers", null, 0, nanoTime());
-            startRows(newPin, history);
+        } else if (needsRestart(started.getPlan().getSnapshot(), plan.getSnapshot())) {
+            startRows(newPin, continueHistory());
         } else if (earlyFailure != null) {
             fail(earlyFailure);
         } else {
@@ -140,6 +138,12 @@ public final class ScreenExecution extends QueryExecution {
             }
             onTick(nanoTime());
         }
+    }
+
+    /** Returns whether the scores from before the pin, or a failure to get one, say nothing under {@code pinned}. */
+    private boolean needsRestart(Snapshot started, Snapshot pinned) {
+        return started.scorerDigest() != pinned.scorerDigest()
+                || (earlyFailure != null && !pinned.onDemandScorers().isEmpty() && !started.equals(pinned));
     }
 
     /** Continues under {@code newPin}, because the workers have dropped the pinned version. */
@@ -192,11 +196,14 @@ public final class ScreenExecution extends QueryExecution {
         earlyFailure = null;
         newGroup.addScreen(this);
         RowPipeline pipeline = newGroup.getPipeline();
+        if (!pipeline.isShared()) {
+            pipeline.getAdaptivePlan().start(scans.size(), nowNanos);
+        }
         if (writeStarted) {
             // A refusal would promise that nothing was stored.
             pipeline.reopenInput();
         } else if (!pipeline.isShared()) {
-            pipeline.runStep(nowNanos, () -> pipeline.admit(scans.size(), nowNanos));
+            pipeline.runStep(nowNanos, () -> pipeline.admit(nowNanos));
         }
         if (pipeline.isClosed()) {
             return;

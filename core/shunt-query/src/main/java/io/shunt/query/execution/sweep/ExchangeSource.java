@@ -16,6 +16,8 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.Traces;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
+import io.shunt.query.replan.Reoptimizer;
+import io.shunt.query.replan.Revision;
 import io.shunt.query.replan.TaskStatus;
 import io.shunt.query.replan.Trigger;
 import java.util.ArrayList;
@@ -85,11 +87,11 @@ final class ExchangeSource {
                 .build();
     }
 
-    void onTaskReplaced(PartTask task, Trigger trigger, String reason, long nowNanos) {
-        task.isReplacedForHealth = trigger == Trigger.HEALTH;
+    void onTaskReplaced(PartTask task, Revision revision, long nowNanos) {
+        task.isReplacedForHealth = revision.getTrigger() == Trigger.HEALTH;
         NodeModel node = selectCoordinator(nowNanos);
         if (!isObsolete() && hasSpareCapacity(node) && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
-            history.addRevision(trigger, reason, task.history, 0, nowNanos);
+            history.addRevision(revision, task.history, 0, nowNanos);
             startTask(node, nowNanos);
         }
     }
@@ -117,11 +119,15 @@ final class ExchangeSource {
     }
 
     private void movePart(PartTask task, NodeModel node, String peerName, long nowNanos) {
-        moveCount++;
-        history.addRevision(
-                Trigger.HEALTH, task.getNode() + " cannot reach the " + peerName, task.history, 0, nowNanos);
-        task.tracker.cancelTask(task, nowNanos);
-        startTask(node, nowNanos);
+        Reoptimizer.Replaceable move = (revision, _) -> {
+            moveCount++;
+            history.addRevision(revision, task.history, 0, nowNanos);
+            task.tracker.cancelTask(task, nowNanos);
+            startTask(node, nowNanos);
+        };
+        task.tracker
+                .getReoptimizer()
+                .replaceTask(move, Trigger.HEALTH, task.getNode() + " cannot reach the " + peerName, nowNanos);
     }
 
     private boolean hasLackedReplicas(NodeModel node) {

@@ -76,8 +76,9 @@ final class PartExecution implements RowPipeline.Listener {
     }
 
     void start(double expectedRowCount, long nowNanos) {
+        pipeline.getAdaptivePlan().start(expectedRowCount, nowNanos);
         pipeline.runStep(nowNanos, () -> {
-            pipeline.admit(expectedRowCount, nowNanos);
+            pipeline.admit(nowNanos);
             pipeline.reserveMemory(SweepExecution.estimateRequestBytes(getQuery()));
             scan.start(nowNanos);
         });

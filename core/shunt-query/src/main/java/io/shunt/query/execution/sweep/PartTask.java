@@ -17,7 +17,7 @@ import io.shunt.query.execution.task.RemoteTask;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Fragment;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -121,8 +121,8 @@ public final class PartTask extends RemoteTask {
     }
 
     @Override
-    protected void onReplaced(Trigger trigger, String reason, long nowNanos) {
-        source.onTaskReplaced(this, trigger, reason, nowNanos);
+    protected void onReplaced(Revision revision, long nowNanos) {
+        source.onTaskReplaced(this, revision, nowNanos);
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Reoptimizer;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.replan.Revision;
 
 /** A fragment that runs on another node: a read, a batch of rows, or a part of a sweep. The node replies once. */
 public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.RunningTask {
@@ -39,7 +39,7 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     /** Returns whether no query needs the task's output any longer. */
     protected abstract boolean isObsolete();
 
-    protected abstract void onReplaced(Trigger trigger, String reason, long nowNanos);
+    protected abstract void onReplaced(Revision revision, long nowNanos);
 
     protected abstract void sendCancellation();
 
@@ -103,9 +103,9 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
-    public final void replace(Trigger trigger, String reason, long nowNanos) {
+    public final void replace(Revision revision, long nowNanos) {
         replaced = true;
-        onReplaced(trigger, reason, nowNanos);
+        onReplaced(revision, nowNanos);
     }
 
     @Override

@@ -3,11 +3,14 @@ package io.shunt.query.execution.task;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.plan.Snapshot;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +22,23 @@ public final class RowResults {
     private final TaskOutput output;
     private final int scorerCount;
     private final @Nullable ByteString[] matchByIndex;
+    private final Map<Integer, ScorerDemand> demandByIndex = new HashMap<>();
     private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     public RowResults(TaskOutput output, int scorerCount) {
         this.output = output;
         this.scorerCount = scorerCount;
         matchByIndex = new ByteString[output.getJoinedRowCount()];
-        output.getMatchesList().forEach(match -> matchByIndex[match.getRowIndex()] = match.getMatch());
+        for (TaskOutput.RowMatch match : output.getMatchesList()) {
+            matchByIndex[match.getRowIndex()] = match.getMatch().isEmpty() ? null : match.getMatch();
+            if (match.getNeededScorerIndexesCount() > 0) {
+                demandByIndex.put(
+                        match.getRowIndex(),
+                        new ScorerDemand(
+                                new ScorerSet(match.getNeededScorerIndexesList()),
+                                List.copyOf(match.getNeedingRuleCountsList())));
+            }
+        }
         output.getScoreFailuresList()
                 .forEach(failure -> failureByIndex.put(failure.getRowIndex(), failure.getFailure()));
     }
@@ -87,9 +100,9 @@ public final class RowResults {
         return rowIndex < output.getJoinedRowCount();
     }
 
-    /** {@code scorerOffset} counts from the task's first scorer. */
-    public int getScore(int rowIndex, int scorerOffset) {
-        return output.getScores(rowIndex * scorerCount + scorerOffset);
+    /** {@code position} counts from the task's first scorer. */
+    public int getScore(int rowIndex, int position) {
+        return output.getScores(rowIndex * scorerCount + position);
     }
 
     /** Returns a joined row's encoded {@link TaskOutput.Match}, or null if it is clear. */
@@ -100,9 +113,18 @@ public final class RowResults {
     public long getScoreCpuNanos(int rowIndex) {
         long cpuNanos = 0;
         for (int position = 0; position < scorerCount; position++) {
-            cpuNanos += output.getScoreCpuNanos(rowIndex * scorerCount + position);
+            cpuNanos += getScoreCpuNanos(rowIndex, position);
         }
         return cpuNanos;
+    }
+
+    public long getScoreCpuNanos(int rowIndex, int position) {
+        return output.getScoreCpuNanos(rowIndex * scorerCount + position);
+    }
+
+    /** Returns the demand of a joined row. Unless the task had all of those scores, the row has no verdict. */
+    public ScorerDemand getDemand(int rowIndex) {
+        return demandByIndex.isEmpty() ? ScorerDemand.NONE : demandByIndex.getOrDefault(rowIndex, ScorerDemand.NONE);
     }
 
     public long getJoinCpuNanos(int rowIndex) {

@@ -61,6 +61,10 @@ public final class TaskTracker {
         return health;
     }
 
+    public Reoptimizer getReoptimizer() {
+        return reoptimizer;
+    }
+
     long allocateTaskId() {
         return nextTaskId++;
     }
@@ -117,7 +121,7 @@ public final class TaskTracker {
             if (task.isObsolete()) {
                 cancelTask(task, nowNanos);
             } else {
-                reoptimizer.review(task, nowNanos);
+                reoptimizer.reviewTask(task, nowNanos);
             }
         }
     }
@@ -141,7 +145,7 @@ public final class TaskTracker {
                 metrics.recordCompletion(batch, task.getElapsedNanos(nowNanos));
             }
         } else if (state != TaskStatus.State.CANCELLED && !task.isReplaced()) {
-            reoptimizer.review(task, nowNanos);
+            reoptimizer.reviewTask(task, nowNanos);
         }
     }
 

@@ -6,23 +6,29 @@ import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.sweep.PartTask;
 import io.shunt.query.execution.task.RemoteTask;
 import io.shunt.query.execution.task.SchedulerMetrics;
-import io.shunt.query.replan.Trigger;
+import io.shunt.query.plan.PhysicalPlan;
+import io.shunt.query.replan.Revision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks and plan revisions of one query, from which its trace is built. */
+/** The tasks, plans and revisions of one query, from which its trace is built. */
 public final class PlanHistory {
     private static final int MAX_NAMED_NODE_COUNT = 4;
 
+    /** Each further plan replaces the last one. */
+    private static final int MAX_PLAN_COUNT = 32;
+
     private final SchedulerMetrics metrics;
     private final List<Entry> entries = new ArrayList<>(2);
-    private final List<Revision> revisions = new ArrayList<>(0);
+    private final List<RevisionEntry> revisions = new ArrayList<>(0);
+    private final List<PlanEntry> plans = new ArrayList<>(1);
 
     /** One query's share of a task. */
     public static final class Entry {
@@ -77,12 +83,15 @@ public final class PlanHistory {
         }
     }
 
-    private record Revision(
+    private record RevisionEntry(
+            long atNanos, Revision revision, @Nullable Entry replacedEntry, int keptRowCount) {}
+
+    /** {@code observation} ended the previous plan. */
+    private record PlanEntry(
             long atNanos,
-            Trigger trigger,
-            String reason,
-            @Nullable Entry replacedEntry,
-            int keptRowCount) {}
+            int revisionIndex,
+            PhysicalPlan plan,
+            @Nullable String observation) {}
 
     public PlanHistory(SchedulerMetrics metrics) {
         this.metrics = metrics;
@@ -100,14 +109,14 @@ public final class PlanHistory {
             selected.estimatedCpuNanos = entry.estimatedCpuNanos * selected.rowCount / Math.max(1, entry.rowCount);
             selected.actualCpuNanos = entry.actualCpuNanos * selected.rowCount / Math.max(1, entry.rowCount);
         }
-        for (Revision revision : revisions) {
-            copy.revisions.add(new Revision(
+        for (RevisionEntry revision : revisions) {
+            copy.revisions.add(new RevisionEntry(
                     revision.atNanos(),
-                    revision.trigger(),
-                    revision.reason(),
+                    revision.revision(),
                     copy.findCopyOf(revision.replacedEntry()),
                     Math.min(revision.keptRowCount(), rows.size())));
         }
+        copy.plans.addAll(plans);
         return copy;
     }
 
@@ -128,13 +137,25 @@ public final class PlanHistory {
         return entries.getLast();
     }
 
-    public void addRevision(
-            Trigger trigger, String reason, @Nullable Entry replacedEntry, int keptRowCount, long nowNanos) {
-        metrics.recordReplan(trigger);
-        revisions.add(new Revision(nowNanos, trigger, reason, replacedEntry, keptRowCount));
+    public void addRevision(Revision revision, @Nullable Entry replacedEntry, int keptRowCount, long nowNanos) {
+        metrics.recordReplan(revision.getTrigger());
+        revisions.add(new RevisionEntry(nowNanos, revision, replacedEntry, keptRowCount));
         if (replacedEntry != null) {
             replacedEntry.replacingRevisionIndex = revisions.size();
         }
+    }
+
+    /** Without an {@code observation}, a plan that no task has followed yet is replaced. */
+    public void addPlan(PhysicalPlan plan, @Nullable String observation, long nowNanos) {
+        if (plans.size() == MAX_PLAN_COUNT
+                || (observation == null && !plans.isEmpty() && entries.isEmpty() && revisions.isEmpty())) {
+            plans.removeLast();
+        }
+        plans.add(new PlanEntry(nowNanos, revisions.size(), plan, observation));
+    }
+
+    public @Nullable PhysicalPlan findLastPlan() {
+        return plans.isEmpty() ? null : plans.getLast().plan();
     }
 
     /** Notes that a rebase has discarded what the joins so far have committed. */
@@ -172,18 +193,18 @@ public final class PlanHistory {
                 .orElse(null);
     }
 
-    /** Adds the revisions and attempts to {@code trace}, with times since {@code originNanos}. */
+    /** Adds the plans, revisions and attempts to {@code trace}, with times since {@code originNanos}. */
     public void writeTo(QueryTrace.Builder trace, long originNanos, long endNanos) {
         Map<Integer, List<Entry>> entriesByRevision =
                 entries.stream().collect(Collectors.groupingBy(Entry::getRevisionIndex));
         trace.addRevisions(QueryTrace.Revision.newBuilder()
                 .setTrigger("initial")
                 .addAllRewrites(describeInitialPlan(entriesByRevision.getOrDefault(0, List.of()))));
-        for (Revision revision : revisions) {
+        for (RevisionEntry revision : revisions) {
             QueryTrace.Revision.Builder record = QueryTrace.Revision.newBuilder()
                     .setAtMs(toMillis(revision.atNanos() - originNanos))
-                    .setTrigger(revision.trigger().getLabel())
-                    .setReason(revision.reason())
+                    .setTrigger(revision.revision().getTrigger().getLabel())
+                    .setReason(revision.revision().getReason())
                     .setKeptRowCount(revision.keptRowCount());
             Entry replacedEntry = revision.replacedEntry();
             if (replacedEntry != null) {
@@ -193,6 +214,16 @@ public final class PlanHistory {
                         .forEach(entry -> record.addRewrites(describeMove(replacedEntry.task, entry)));
             }
             trace.addRevisions(record);
+        }
+        for (int index = 0; index < plans.size(); index++) {
+            PlanEntry entry = plans.get(index);
+            String endedBy =
+                    index == plans.size() - 1 ? null : plans.get(index + 1).observation();
+            trace.addPlans(PlanEncoder.encodePlan(entry.plan())
+                    .setCoordinator(trace.getCoordinator())
+                    .setAtMs(toMillis(Math.max(0, entry.atNanos() - originNanos)))
+                    .setRevision(entry.revisionIndex())
+                    .setEndedBy(Objects.requireNonNullElse(endedBy, "")));
         }
         for (Entry entry : entries) {
             RemoteTask task = entry.task;

@@ -27,6 +27,11 @@ public final class Traces {
                             .map(id -> id + attemptOffset)
                             .toList()));
         }
+        for (QueryTrace.Plan plan : part.getPlansList()) {
+            trace.addPlans(plan.toBuilder()
+                    .setAtMs(addMillis(startMs, plan.getAtMs()))
+                    .setRevision(plan.getRevision() == 0 ? 0 : plan.getRevision() + revisionOffset));
+        }
         for (QueryTrace.Attempt attempt : part.getAttemptsList()) {
             trace.addAttempts(attempt.toBuilder()
                     .setId(attempt.getId() + attemptOffset)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,7 +52,8 @@ class RowArchiveTest {
                     random.ints(2).toArray());
             row.index = index;
             row.state = Row.State.JOINED;
-            row.stageIndex = row.scores.length;
+            row.knownScorers = ScorerSet.ofFirst(row.scores.length);
+            row.demand = ScorerDemand.NONE.addRules(0, 1 + row.index % 2);
             row.match = new RuleMatcher.Match(Verdict.BLOCK, List.of("rule-" + index));
             row.blockingRuleCount = index;
             archive.add(row);
@@ -66,7 +69,7 @@ class RowArchiveTest {
                 List.of(row.scores[0], row.scores[1]),
                 row.index,
                 row.state,
-                row.stageIndex,
+                row.knownScorers,
                 row.getCountedMatch());
     }
 }

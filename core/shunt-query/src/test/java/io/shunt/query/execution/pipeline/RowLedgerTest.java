@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.metrics.Metrics;
@@ -16,11 +17,15 @@ import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.Optimizer;
+import io.shunt.query.cost.ScorerOrder;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.trace.PlanHistory;
+import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.Planner;
+import io.shunt.query.replan.Reoptimizer;
 import io.shunt.query.replan.TaskStatus;
 import io.shunt.query.reuse.ResultReuse;
 import java.time.Instant;
@@ -32,7 +37,14 @@ import org.junit.jupiter.api.Test;
 class RowLedgerTest {
     private final CostModel model = Fixtures.createCostModel();
     private final Plan plan = Planner.planScreen(Fixtures.SNAPSHOT);
-    private final TaskTracker tasks = new TaskTracker(CONFIG, model, null, null, null, new SplittableRandom(1));
+    private final Fragment wholeFragment = plan.createFragment(ScorerSet.ofFirst(2), true);
+    private final TaskTracker tasks = new TaskTracker(
+            CONFIG,
+            model,
+            null,
+            new Reoptimizer(CONFIG, new Optimizer(model, ScorerOrder.BY_COST), List.of()),
+            null,
+            new SplittableRandom(1));
     private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
     private final RowPipeline pipeline = new PipelineFactory(
                     scheduler,
@@ -45,20 +57,22 @@ class RowLedgerTest {
                     new ClientRequest(new ClientRequest.Key(null, 1), Request.getDefaultInstance(), 0, 0, null),
                     new PlanHistory(null),
                     null);
-    private final List<StageExecution> stages = scheduler.createStages(pipeline, plan);
+    private final PipelineStages stages = startPipeline();
     private final RowLedger ledger = new RowLedger(stages, Lane.SCREEN);
     private final Row row = addQueuedRow();
 
     @Test
     void queuesARowForEachStageInTurnAndCountsItOnce() {
-        for (int stageIndex = 1; stageIndex < 3; stageIndex++) {
-            startAttempt(stageIndex);
-            ledger.advanceRow(row, stageIndex, 0);
-            assertThat(stages.get(stageIndex).getRows()).containsExactly(row);
+        for (int scorerIndex = 0; scorerIndex < 2; scorerIndex++) {
+            startAttempt(plan.createFragment(ScorerSet.of(scorerIndex), false));
+            ledger.advanceRow(row, ScorerSet.of(scorerIndex), 0);
+            assertThat(stages.getAll().getLast().getRows()).containsExactly(row);
+            assertThat(row.stage.pendingScorers.size()).isEqualTo(1 - scorerIndex);
             ledger.checkEveryRow();
         }
-        startAttempt(3);
+        startAttempt(plan.createFragment(ScorerSet.NONE, true));
         assertThat(ledger.getUnfinishedCount()).isOne();
+
         ledger.finishRow(row, RuleMatcher.Match.CLEAR);
 
         assertThat(ledger.getUnfinishedCount()).isZero();
@@ -67,29 +81,29 @@ class RowLedgerTest {
 
     @Test
     void leavesARowWithAnOwnerThatAlsoRunsItsLaterStages() {
-        Attempt fused = startAttempt(3);
-        ledger.advanceRow(row, 2, 0);
+        Attempt fused = startAttempt(wholeFragment);
+        ledger.advanceRow(row, ScorerSet.ofFirst(2), 0);
 
         assertThat(row.isOwnedBy(fused)).isTrue();
-        assertThat(stages).flatMap(StageExecution::getRows).isEmpty();
+        assertThat(stages.getAll()).flatMap(StageExecution::getRows).isEmpty();
     }
 
     @Test
     void queuesAMovedRowFirstAndRemovesItIfTheReplacedAttemptWins() {
-        Attempt replaced = startAttempt(3);
+        Attempt replaced = startAttempt(wholeFragment);
         Row waitingRow = addQueuedRow();
         ledger.queueRow(row, replaced, 0);
-        assertThat(stages.getFirst().getRows()).containsExactly(row, waitingRow);
+        assertThat(stages.getAll().getFirst().getRows()).containsExactly(row, waitingRow);
 
         ledger.finishRow(row, RuleMatcher.Match.CLEAR);
-        assertThat(stages.getFirst().getRows()).containsExactly(waitingRow);
+        assertThat(stages.getAll().getFirst().getRows()).containsExactly(waitingRow);
         ledger.checkEveryRow();
     }
 
     @Test
     void rejectsASecondOwnerAndASecondVerdict() {
-        startAttempt(3);
-        assertThatThrownBy(() -> startAttempt(3)).hasMessageContaining("expected QUEUED");
+        startAttempt(wholeFragment);
+        assertThatThrownBy(() -> startAttempt(wholeFragment)).hasMessageContaining("expected QUEUED");
 
         ledger.finishRow(row, RuleMatcher.Match.CLEAR);
         assertThatThrownBy(() -> ledger.finishRow(row, RuleMatcher.Match.CLEAR)).hasMessageContaining("joined twice");
@@ -97,16 +111,16 @@ class RowLedgerTest {
 
     @Test
     void detectsARowThatIsQueuedTwiceOrLost() {
-        stages.getLast().addRow(row, 0);
+        stages.getAll().getLast().addRow(row, 0);
         assertThatThrownBy(ledger::checkCoverage).hasMessageContaining("row_count=2, expected 1");
 
-        stages.forEach(StageExecution::clear);
+        stages.getAll().forEach(StageExecution::clear);
         assertThatThrownBy(ledger::checkCoverage).hasMessageContaining("row_count=0, expected 1");
     }
 
     @Test
     void detectsARowThatIsInOneTaskTwice() {
-        startAttempt(3).rows.add(row);
+        startAttempt(wholeFragment).rows.add(row);
 
         assertThatThrownBy(ledger::checkEveryRow).hasMessageContaining("row_key=" + row.getKey() + " twice");
     }
@@ -117,8 +131,13 @@ class RowLedgerTest {
             pipeline.checkEveryRow();
             Row equalRow = pipeline.addRow(row.getKey(), row.payload);
             pipeline.getLedger().queueRow(equalRow, null, 0);
-            var task = new BatchTask(tasks, plan.createFragment(0, 3), Fixtures.createNode(1, 0), stages.getFirst(), 0);
-            pipeline.startAttempt(task, 0, null).takeRow(equalRow, 0);
+            var task = new BatchTask(
+                    tasks,
+                    wholeFragment,
+                    Fixtures.createNode(1, 0),
+                    stages.getAll().getFirst(),
+                    0);
+            pipeline.startAttempt(task, ScorerSet.NONE, null).takeRow(equalRow, 0);
         }
         assertThatThrownBy(pipeline::checkEveryRow).hasMessageContaining("twice");
 
@@ -139,7 +158,7 @@ class RowLedgerTest {
 
     @Test
     void detectsARowWhoseOwnerHasEnded() {
-        startAttempt(3).task.recordEnd(TaskStatus.State.LOST, 0);
+        startAttempt(wholeFragment).task.recordEnd(TaskStatus.State.LOST, 0);
 
         assertThatThrownBy(ledger::checkEveryRow).hasMessageContaining("nothing is responsible");
     }
@@ -149,10 +168,11 @@ class RowLedgerTest {
         RowLedger pipelineLedger = pipeline.getLedger();
         Row scoredRow = pipeline.addRow(row.getKey(), row.payload);
         pipelineLedger.queueRow(scoredRow, null, 0);
-        var task = new BatchTask(tasks, plan.createFragment(0, 3), Fixtures.createNode(1, 0), stages.getFirst(), 0);
-        Attempt owner = pipeline.startAttempt(task, 0, null);
+        var task = new BatchTask(
+                tasks, wholeFragment, Fixtures.createNode(1, 0), stages.getAll().getFirst(), 0);
+        Attempt owner = pipeline.startAttempt(task, ScorerSet.NONE, null);
         owner.takeRow(scoredRow, 0);
-        pipelineLedger.advanceRow(scoredRow, 2, 0);
+        pipelineLedger.advanceRow(scoredRow, ScorerSet.ofFirst(2), 0);
 
         ScoreFailure failure =
                 ScoreFailure.newBuilder().setCause(ScoreFailure.Cause.OVERDUE).build();
@@ -161,7 +181,7 @@ class RowLedgerTest {
 
         pipelineLedger.checkEveryRow();
         assertThat(scoredRow.state).isEqualTo(Row.State.QUEUED);
-        assertThat(scoredRow.stageIndex).isEqualTo(2);
+        assertThat(scoredRow.knownScorers.size()).isEqualTo(2);
     }
 
     private Row addQueuedRow() {
@@ -174,14 +194,15 @@ class RowLedgerTest {
         return newRow;
     }
 
-    private Attempt startAttempt(int endStageIndex) {
+    private PipelineStages startPipeline() {
+        pipeline.getAdaptivePlan().start(1, 0);
+        return new PipelineStages(pipeline, scheduler);
+    }
+
+    private Attempt startAttempt(Fragment fragment) {
         var task = new BatchTask(
-                tasks,
-                plan.createFragment(row.stageIndex, endStageIndex),
-                Fixtures.createNode(1, 0),
-                stages.get(row.stageIndex),
-                0);
-        Attempt attempt = pipeline.startAttempt(task, row.stageIndex, null);
+                tasks, fragment, Fixtures.createNode(1, 0), stages.getAll().getLast(), 0);
+        Attempt attempt = pipeline.startAttempt(task, row.knownScorers, null);
         ledger.assignRow(row, attempt);
         attempt.rows.add(row);
         ledger.checkEveryRow();

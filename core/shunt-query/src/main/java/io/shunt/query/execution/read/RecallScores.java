@@ -1,0 +1,54 @@
+package io.shunt.query.execution.read;
+
+import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.DeltaIndex;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Finds the joined rows of a recall that lack an {@code on_demand} score which a rule of another compared version tests. */
+final class RecallScores {
+    /** Bounds the rows that return to the heap at once. */
+    private static final int MAX_FOUND_ROW_COUNT = 8_192;
+
+    /** The rule version under which the rows before {@link #nextRowIndex} were checked. */
+    private long joinedVersion;
+
+    private int nextRowIndex;
+
+    /**
+     * Returns work for a background thread, which gives the needed scorers of the next such rows by their indexes, or none after
+     * the last row. No row may change until it has ended.
+     */
+    Supplier<Map<Integer, ScorerSet>> createSearch(RowPipeline pipeline, List<DeltaIndex> indexes) {
+        Snapshot snapshot = pipeline.getPlan().getSnapshot();
+        if (snapshot.ruleVersion() != joinedVersion) {
+            joinedVersion = snapshot.ruleVersion();
+            nextRowIndex = 0;
+        }
+        List<Row> rows = pipeline.getLedger().getRows();
+        int rowCount = rows.size();
+        return () -> {
+            var parser = new ScanParser();
+            Map<Integer, ScorerSet> scorersByRowIndex = new LinkedHashMap<>();
+            while (nextRowIndex < rowCount && scorersByRowIndex.size() < MAX_FOUND_ROW_COUNT && !pipeline.isClosed()) {
+                Row row = rows.get(nextRowIndex++);
+                ScanFields scan = parser.locateFields(row.payload);
+                ScorerSet scorers = ScorerSet.NONE;
+                for (DeltaIndex index : indexes) {
+                    scorers = scorers.plus(index.findNeededScorers(scan, snapshot.onDemandScorers()));
+                }
+                if (row.state == Row.State.JOINED && !row.getKnownScorers().containsAll(scorers)) {
+                    scorersByRowIndex.put(row.index, scorers);
+                }
+            }
+            return scorersByRowIndex;
+        };
+    }
+}
