@@ -17,17 +17,11 @@ final class Decodings {
     /** An encoder replaces a letter, each byte of its UTF-8, or each byte of that after a misdecoding. */
     private static final int MAX_MARKS_PER_LETTER = 4;
 
-    /** The first one or two bytes of a misdecoded letter. */
-    private static final Pattern CUT_LETTER = Pattern.compile("(?<!\\P{ASCII})\\P{ASCII}{1,2}\\z");
-
     /** The bytes that Windows-1252 does not define, which a decoder replaces. */
     private static final List<String> LOST_BYTES = List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D");
 
     /** The base letters of the usual European letters outside ASCII. */
     private static final List<String> LOST_LETTERS = List.of("a", "c", "e", "i", "l", "n", "o", "s", "u", "z", "ss");
-
-    /** After a change of case, the first two bytes of a longer letter are repaired as another letter. */
-    private static final Pattern CUT_OR_LAST_LETTER = Pattern.compile(CUT_LETTER.pattern() + "|\\P{ASCII}\\z");
 
     private static final List<CodePage> CODE_PAGES = List.of(CodePage.values());
 
@@ -35,14 +29,13 @@ final class Decodings {
 
     /** Returns {@code text}, followed by its other decodings. */
     static Set<String> listDecodings(String text, MatchingVersion version) {
-        if (!version.isAtLeast(MatchingVersion.V4)
-                || !(Escapes.mayHaveEscape(text) || CodePage.mayBeMisdecoded(text))) {
+        if (!version.isAtLeast(MatchingVersion.V4) || !(Escapes.hasEscape(text) || CodePage.mayBeMisdecoded(text))) {
             return Set.of(text);
         }
         String unescaped = Escapes.unescape(text);
         Set<String> decodings = new LinkedHashSet<>(List.of(text, unescaped));
-        for (CodePage codePage : CODE_PAGES) {
-            addRepairs(codePage, unescaped, decodings);
+        if (CodePage.mayBeMisdecoded(unescaped)) {
+            CODE_PAGES.forEach(codePage -> addRepairs(codePage, unescaped, decodings));
         }
         return decodings;
     }
@@ -76,12 +69,36 @@ final class Decodings {
         String shortened = Escapes.removeCutEnd(text);
         return (shortened.length() == text.length() ? decodings : listDecodingsAndGuesses(shortened, version))
                 .stream()
-                        .map(decoding -> (decoding.equals(shortened) ? CUT_LETTER : CUT_OR_LAST_LETTER)
-                                .matcher(decoding)
-                                .replaceFirst(""))
+                        .map(decoding -> removeCutLetter(decoding, !decoding.equals(shortened)))
                         .filter(decoding -> !decodings.contains(decoding))
                         .distinct()
                         .toList();
+    }
+
+    /** Returns whether {@code text} is ASCII without {@link #ASCII_MARKS}, so that decodings and guesses add no reading. */
+    static boolean isPlainAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character >= 0x80 || character == '?' || Escapes.isMark(character)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Removes a final run of one or two non-ASCII code points. A longer run of a decoded text loses one, because after a change
+     * of case the first two bytes of a longer letter are repaired as another letter.
+     */
+    private static String removeCutLetter(String text, boolean isDecoded) {
+        int runStart = text.length();
+        while (runStart > 0 && text.charAt(runStart - 1) >= 0x80) {
+            runStart--;
+        }
+        if (text.codePointCount(runStart, text.length()) <= 2) {
+            return text.substring(0, runStart);
+        }
+        return isDecoded ? text.substring(0, text.offsetByCodePoints(text.length(), -1)) : text;
     }
 
     private static void addRepairs(CodePage codePage, String text, Set<String> decodings) {

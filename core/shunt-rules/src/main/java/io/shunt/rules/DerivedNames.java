@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.regex.MatchResult;
@@ -31,43 +32,102 @@ final class DerivedNames {
 
     /** {@code name} is an item or one of its parts. */
     static void forEachName(String name, BiConsumer<String, NameScope> action) {
-        String[] aliases = ALIAS_MARKER.split(name, -1);
-        if (aliases.length == 1
-                && name.chars().allMatch(DerivedNames::isOrdinary)
-                && !ARTICLE.matcher(name).lookingAt()) {
+        boolean mayHaveAliases = mayHaveAliasMarker(name);
+        if (mayHaveAliases || mayHaveAside(name) || mayHaveArticle(name)) {
+            Stream.of(mayHaveAliases ? ALIAS_MARKER.split(name, -1) : new String[] {name})
+                    .flatMap(alias -> Stream.of(alias, removeAsides(alias)))
+                    .flatMap(alias -> Stream.of(alias, ARTICLE.matcher(alias).replaceAll("")))
+                    .distinct()
+                    .filter(shortName -> !shortName.equals(name) && ItemParts.isName(shortName))
+                    .forEach(shortName -> action.accept(
+                            shortName, ItemParts.hasSeveralWords(shortName) ? NameScope.TOKENS : NameScope.WHOLE_NAME));
+        }
+        if (!mayHaveAside(name) && !ItemParts.containsAny(name, ",，/／")) {
             return;
         }
-        Stream.of(aliases)
-                .flatMap(alias -> Stream.of(alias, removeAsides(alias)))
-                .flatMap(alias -> Stream.of(alias, ARTICLE.matcher(alias).replaceAll("")))
-                .distinct()
-                .filter(shortName -> !shortName.equals(name) && ItemParts.isName(shortName))
-                .forEach(shortName -> action.accept(
-                        shortName, ItemParts.hasSeveralWords(shortName) ? NameScope.TOKENS : NameScope.WHOLE_NAME));
         listFragments(name)
                 .filter(fragment ->
                         !fragment.equals(name) && ItemParts.isName(fragment) && !ItemParts.isCountry(fragment))
                 .forEach(fragment -> action.accept(fragment, NameScope.WHOLE_NAME));
     }
 
-    /** Most names have no other characters, and need no pattern. */
-    private static boolean isOrdinary(int character) {
-        return Character.isLetterOrDigit(character) || " .-&".indexOf(character) >= 0;
+    /** The tests of this kind spare most names the patterns, which would take most of the time to index them. */
+    private static boolean mayHaveAside(String name) {
+        for (int index = 0; index < name.length(); index++) {
+            char character = name.charAt(index);
+            // An apostrophe inside a word opens nothing.
+            boolean isApostrophe = character == '\'' && index > 0 && Character.isLetter(name.charAt(index - 1));
+            if (!Character.isLetterOrDigit(character) && !isApostrophe && " .,-&/".indexOf(character) < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** "SC (Dalian) Industry and Trade" does not ban every "Industry and Trade". */
+    /** Any horizontal whitespace but a space makes {@link #mayHaveAside} true. */
+    private static boolean mayHaveArticle(String name) {
+        String text = name.strip();
+        return text.regionMatches(true, 0, "the ", 0, 4) || text.regionMatches(true, text.length() - 3, "the", 0, 3);
+    }
+
+    /** Tests the first two letters of each word, which is several times faster than {@link #ALIAS_MARKER}. */
+    static boolean mayHaveAliasMarker(String name) {
+        for (int index = 1; index + 2 < name.length(); index++) {
+            if (!Character.isLetter(name.charAt(index - 1)) && mayStartAliasMarker(name, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean mayStartAliasMarker(String name, int start) {
+        char second = Character.toLowerCase(name.charAt(start + 1));
+        return switch (Character.toLowerCase(name.charAt(start))) {
+            case 'a', 'f', 'n', 'd' ->
+                "kb./".indexOf(second) >= 0
+                        || name.regionMatches(true, start, "alias", 0, 5)
+                        || name.regionMatches(true, start, "formerly", 0, 8)
+                        || name.regionMatches(true, start, "doing", 0, 5);
+            case 'k' -> second == 'n';
+            case 't' -> second == '/' || name.regionMatches(true, start, "trading as", 0, 10);
+            default -> false;
+        };
+    }
+
+    /**
+     * "SC (Dalian) Industry and Trade" does not ban every "Industry and Trade". Between a legal form and quotes stands the kind
+     * of a business, so "JSC Commercial Bank 'Velma'" does not ban every "Commercial Bank".
+     */
     private static String removeAsides(String name) {
         Matcher aside = ASIDE.matcher(name);
-        return aside.find() && ItemParts.isName(name.substring(0, aside.start())) ? aside.replaceAll(".") : name;
+        if (!aside.find()) {
+            return name;
+        }
+        String head = name.substring(0, aside.start());
+        NormalizedText reading = ItemParts.getPlainReading(head);
+        boolean isQuoted = aside.group(1) == null;
+        return ItemParts.isName(head)
+                        && !LegalForms.hasOnlyForms(head)
+                        && !(isQuoted
+                                && LegalForms.ALL
+                                                .findStarts(reading, reading.length())
+                                                .cardinality()
+                                        > 1)
+                ? aside.replaceAll(".")
+                : name;
     }
 
     /** Each of these texts may be a further name, or only a qualifier such as a city. */
     private static Stream<String> listFragments(String name) {
+        List<MatchResult> asides =
+                mayHaveAside(name) ? ASIDE.matcher(name).results().toList() : List.of();
         return Stream.of(
                         ItemParts.splitSides(name),
-                        Stream.of(ASIDE.matcher(name).replaceAll(".")),
+                        asides.isEmpty()
+                                ? Stream.<String>empty()
+                                : Stream.of(ASIDE.matcher(name).replaceAll(".")),
                         COMMA.splitAsStream(name).filter(DerivedNames::hasLegalForm),
-                        ASIDE.matcher(name).results().flatMap(aside -> listAsideNames(name, aside)))
+                        asides.stream().flatMap(aside -> listAsideNames(name, aside)))
                 .flatMap(fragments -> fragments);
     }
 

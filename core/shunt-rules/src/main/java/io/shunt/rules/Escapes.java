@@ -36,34 +36,57 @@ final class Escapes {
 
     private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
-    /** What a label leaves of the last escape if it cuts the text, and an ellipsis. */
-    private static final Pattern CUT_END =
-            Pattern.compile("(?i)(?:&#?[a-z\\d]{0,8}|[%=\\\\][ux]?\\p{XDigit}{0,3}|_x\\p{XDigit}{0,4})?[. …]*+\\z");
+    private static final Pattern CUT_ESCAPE =
+            Pattern.compile("(?i)&#?[a-z\\d]{0,8}|[%=\\\\][ux]?\\p{XDigit}{0,3}|_x\\p{XDigit}{0,4}");
+
+    private static final int MAX_CUT_ESCAPE_LENGTH = 10;
 
     private Escapes() {}
 
     static String unescape(String text) {
         String result = text;
-        for (int depth = 0; depth < MAX_DEPTH && mayHaveEscape(result); depth++) {
+        for (int depth = 0; depth < MAX_DEPTH && hasEscape(result); depth++) {
             result = ESCAPE.matcher(result).replaceAll(escape -> Matcher.quoteReplacement(decodeEscape(escape)));
             result = UNPAIRED_SURROGATE.matcher(result).replaceAll(".");
         }
         return result;
     }
 
+    /** Removes what a label leaves of the last escape if it cuts the text, and an ellipsis. */
     static String removeCutEnd(String text) {
-        return CUT_END.matcher(text).replaceFirst("");
+        int end = text.length();
+        while (end > 0 && ". …".indexOf(text.charAt(end - 1)) >= 0) {
+            end--;
+        }
+        for (int start = Math.max(0, end - MAX_CUT_ESCAPE_LENGTH); start < end; start++) {
+            if (isMark(text.charAt(start))
+                    && CUT_ESCAPE.matcher(text).region(start, end).matches()) {
+                return text.substring(0, start);
+            }
+        }
+        return text.substring(0, end);
     }
 
-    /** Rules out ordinary text such as {@code Brindle & Osk} and {@code 100% cotton} without the pattern. */
-    static boolean mayHaveEscape(String text) {
+    /** Tries the pattern only at a mark, and not in ordinary text such as {@code Brindle & Osk} and {@code 100% cotton}. */
+    static boolean hasEscape(String text) {
         for (int index = 0; index + 1 < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character != '?' && Decodings.ASCII_MARKS.indexOf(character) >= 0 && text.charAt(index + 1) != ' ') {
+            if (isMark(text.charAt(index))
+                    && text.charAt(index + 1) != ' '
+                    && ESCAPE.matcher(text)
+                            .useTransparentBounds(true)
+                            .region(index, text.length())
+                            .lookingAt()) {
                 return true;
             }
         }
         return false;
+    }
+
+    static boolean isMark(char character) {
+        return switch (character) {
+            case '&', '%', '<', '=', '\\', '_' -> true;
+            default -> false;
+        };
     }
 
     private static String decodeEscape(MatchResult escape) {

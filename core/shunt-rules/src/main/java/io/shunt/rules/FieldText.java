@@ -90,15 +90,21 @@ final class FieldText {
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            String text = scan.getText(fieldNumber);
-            Set<String> decodings = Decodings.listDecodingsAndGuesses(text, version);
-            boolean mayBeCut = kind == Terms.PARTY
-                    && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
-                    && version.isAtLeast(MatchingVersion.V4);
-            List<String> cutDecodings = mayBeCut ? Decodings.listCutDecodings(text, decodings, version) : List.of();
-            cache = new Cache(readDecodings(decodings), readDecodings(cutDecodings), text.length());
+            cache = readText(scan.getText(fieldNumber));
         }
         return cache;
+    }
+
+    private Cache readText(String text) {
+        if (Decodings.isPlainAscii(text)) {
+            return new Cache(addStrippedReadings(NormalizedText.createReadings(text)), NO_READINGS, text.length());
+        }
+        Set<String> decodings = Decodings.listDecodingsAndGuesses(text, version);
+        boolean mayBeCut = kind == Terms.PARTY
+                && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
+                && version.isAtLeast(MatchingVersion.V4);
+        List<String> cutDecodings = mayBeCut ? Decodings.listCutDecodings(text, decodings, version) : List.of();
+        return new Cache(readDecodings(decodings), readDecodings(cutDecodings), text.length());
     }
 
     private NormalizedText[] readDecodings(Collection<String> decodings) {
@@ -111,6 +117,10 @@ final class FieldText {
                         .map(FieldText::createReadings)
                         .flatMap(Stream::of)
                         .toArray(NormalizedText[]::new);
+        return addStrippedReadings(readings);
+    }
+
+    private NormalizedText[] addStrippedReadings(NormalizedText[] readings) {
         return kind == Terms.PARTY ? NameAffixes.addReadingsWithoutAffixes(readings) : readings;
     }
 

@@ -1,15 +1,26 @@
 package io.shunt.rules;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
- * Finds the keys of the fuzzy phrases that can occur in a name. One edit leaves the first or the second half of a phrase's
- * letters intact, and changes their number by at most one. So a phrase has a key for each half, and each run of tokens
- * takes six probes. See journal/decisions/fuzzy-names.md.
+ * Finds the keys of the fuzzy phrases that can occur in a name. A phrase has several keys, of which one edit leaves at least
+ * one intact. A short phrase has a key for its letters and for each deletion of one. A long phrase has a key for its length
+ * and each two of its thirds. See journal/decisions/fuzzy-names.md.
  *
  * <p>An instance holds reusable buffers, and is not thread-safe.
  */
 final class FuzzySearch {
+    /** Two thirds of a shorter phrase would be common letters. */
+    private static final int MAX_SHORT_LENGTH = 11;
+
+    private static final int PART_COUNT = 3;
+
+    // The kinds of key, after those of the parts.
+    private static final int SHORT_KIND = PART_COUNT;
+    private static final int SPLIT_KIND = PART_COUNT + 1;
+    private static final int KIND_COUNT = PART_COUNT + 2;
+
     /** A hash rotates by this much for each letter. It is odd, so that 64 letters in a row have distinct rotations. */
     private static final int ROTATION = 7;
 
@@ -21,50 +32,98 @@ final class FuzzySearch {
     /** The number of letters before each token, and then that of all. */
     private final IntList tokenOffsets = new IntList();
 
-    /** Returns the key of an unmarked phrase with one of the fuzzy scopes. */
+    /** Passes {@code phrase} once for each of its keys, whose index follows the marker as a control character. */
+    static void forEachEditedPhrase(String phrase, Consumer<String> action) {
+        int length = NormalizedText.countLetters(phrase, 0, phrase.length());
+        int keyCount = length <= MAX_SHORT_LENGTH ? length + 1 : PART_COUNT;
+        for (char keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            action.accept(NameScope.EDITED.markPhrase(keyIndex + phrase));
+        }
+    }
+
+    /** Returns the key of a phrase, from the index after its marker. */
     static int computeKey(NameScope scope, CharSequence phrases, int start, int end) {
         int length = NormalizedText.countLetters(phrases, start, end);
-        int hashedCount = scope == NameScope.SPLIT ? length : getHalfLength(length);
-        int firstOffset = scope == NameScope.EDITED_START ? length - hashedCount : 0;
+        if (scope == NameScope.SPLIT) {
+            return computeKey(SPLIT_KIND, hashLetters(phrases, start, end, 0, 0), length);
+        }
+        int keyIndex = phrases.charAt(start);
+        if (length <= MAX_SHORT_LENGTH) {
+            long hash = hashLetters(phrases, start, end, keyIndex, keyIndex + 1);
+            return computeKey(SHORT_KIND, hash, keyIndex < length ? length - 1 : length);
+        }
+        long hash = hashLetters(
+                phrases, start, end, getPrefixLength(length, keyIndex), length - getSuffixLength(length, keyIndex));
+        return computeKey(keyIndex, hash, length);
+    }
+
+    /** Returns the hash of a phrase's letters without those from {@code omittedStart} to {@code omittedEnd}. */
+    private static long hashLetters(CharSequence phrases, int start, int end, int omittedStart, int omittedEnd) {
         long hash = 0;
-        for (int index = start, offset = 0; offset < firstOffset + hashedCount; index++) {
-            if (!NormalizedText.isGap(phrases.charAt(index))) {
-                hash ^= offset < firstOffset ? 0 : hashLetter(phrases.charAt(index), offset - firstOffset);
+        int offset = 0;
+        int hashedCount = 0;
+        for (int index = start; index < end; index++) {
+            char character = phrases.charAt(index);
+            if (!NormalizedText.isGap(character)) {
+                if (offset < omittedStart || offset >= omittedEnd) {
+                    hash ^= hashLetter(character, hashedCount++);
+                }
                 offset++;
             }
         }
-        return computeKey(scope, hash, length);
+        return hash;
     }
 
-    /** Adds to {@code keys} the key of each fuzzy phrase of {@code filter} that occurs in {@code text}, and a few others. */
+    /** Adds to {@code keys} a key of each fuzzy phrase of {@code filter} that occurs in {@code text}, and a few others. */
     void collectKeys(NormalizedText text, KeyFilter filter, IntList keys) {
-        hashLetters(text);
+        probeRuns(text, /* gapOffset= */ -1, filter, keys);
+        NormalizedText inversion = text.findInversion();
+        if (inversion != null) {
+            int givenNameLength = inversion.length() - text.findComma(0) - 1;
+            probeRuns(inversion, inversion.countLetters(0) - inversion.countLetters(givenNameLength), filter, keys);
+        }
+    }
+
+    /** Probes the runs of tokens that span the gap after {@code gapOffset} letters, or all runs if that is negative. */
+    private void probeRuns(NormalizedText text, int gapOffset, KeyFilter filter, IntList keys) {
+        loadText(text);
         int tokenCount = tokenOffsets.size() - 1;
-        int maxLength = filter.getMaxFuzzyLength();
-        for (int first = 0; first < tokenCount; first++) {
+        int maxLength = filter.getMaxFuzzyLength() + 1;
+        for (int first = 0; first < tokenCount && (gapOffset < 0 || tokenOffsets.get(first) < gapOffset); first++) {
             int start = tokenOffsets.get(first);
-            for (int next = first + 1; next <= tokenCount && tokenOffsets.get(next) - start <= maxLength + 1; next++) {
-                int end = tokenOffsets.get(next);
-                for (int length = Math.max(NameEdits.MIN_WORD_LENGTH, end - start - 1);
-                        length <= end - start + 1;
-                        length++) {
-                    int halfLength = getHalfLength(length);
-                    filter.probeKey(computeKey(NameScope.EDITED_END, getHash(start, start + halfLength), length), keys);
-                    filter.probeKey(computeKey(NameScope.EDITED_START, getHash(end - halfLength, end), length), keys);
+            for (int next = first + 1; next <= tokenCount && tokenOffsets.get(next) - start <= maxLength; next++) {
+                if (tokenOffsets.get(next) > gapOffset) {
+                    probeRun(start, tokenOffsets.get(next), filter, keys);
                 }
             }
             if (first + 2 < tokenCount) {
-                int firstLength = tokenOffsets.get(first + 1) - start;
-                int lastStart = tokenOffsets.get(first + 2);
-                int lastEnd = tokenOffsets.get(first + 3);
-                long hash = getHash(start, start + firstLength)
-                        ^ Long.rotateLeft(getHash(lastStart, lastEnd), ROTATION * firstLength);
-                filter.probeKey(computeKey(NameScope.SPLIT, hash, firstLength + lastEnd - lastStart), keys);
+                int middleStart = tokenOffsets.get(first + 1);
+                int middleEnd = tokenOffsets.get(first + 2);
+                int end = tokenOffsets.get(first + 3);
+                int length = middleStart - start + end - middleEnd;
+                filter.probeKey(computeKey(SPLIT_KIND, getHash(start, middleStart, middleEnd, end), length), keys);
             }
         }
     }
 
-    private void hashLetters(NormalizedText text) {
+    private void probeRun(int start, int end, KeyFilter filter, IntList keys) {
+        int runLength = end - start;
+        if (runLength >= NameEdits.MIN_WORD_LENGTH - 1 && runLength <= MAX_SHORT_LENGTH + 1) {
+            filter.probeKey(computeKey(SHORT_KIND, getHash(start, end, end, end), runLength), keys);
+            for (int offset = start; offset < end && runLength >= NameEdits.MIN_WORD_LENGTH; offset++) {
+                filter.probeKey(computeKey(SHORT_KIND, getHash(start, offset, offset + 1, end), runLength - 1), keys);
+            }
+        }
+        for (int length = Math.max(MAX_SHORT_LENGTH + 1, runLength - 1); length <= runLength + 1; length++) {
+            for (int part = 0; part < PART_COUNT; part++) {
+                long hash =
+                        getHash(start, start + getPrefixLength(length, part), end - getSuffixLength(length, part), end);
+                filter.probeKey(computeKey(part, hash, length), keys);
+            }
+        }
+    }
+
+    private void loadText(NormalizedText text) {
         if (prefixHashes.length <= text.length()) {
             prefixHashes = Arrays.copyOf(prefixHashes, 2 * text.length());
         }
@@ -82,22 +141,28 @@ final class FuzzySearch {
         tokenOffsets.add(offset);
     }
 
-    /** Returns the hash of a range of the letters, as if they were the first. */
-    private long getHash(int start, int end) {
-        return Long.rotateRight(prefixHashes[start] ^ prefixHashes[end], ROTATION * start);
+    /** Returns the hash of a range of the text's letters without those from {@code omittedStart} to {@code omittedEnd}. */
+    private long getHash(int start, int omittedStart, int omittedEnd, int end) {
+        long suffix =
+                Long.rotateRight(prefixHashes[omittedEnd] ^ prefixHashes[end], ROTATION * (omittedEnd - omittedStart));
+        return Long.rotateRight(prefixHashes[start] ^ prefixHashes[omittedStart] ^ suffix, ROTATION * start);
     }
 
     private static long hashLetter(char letter, int offset) {
         return Long.rotateLeft(letter * LETTER_MULTIPLIER, ROTATION * offset);
     }
 
-    /** A letter lies between the halves, so that no transposition changes both. */
-    private static int getHalfLength(int length) {
-        return (length - 1) / 2;
+    /** Returns the number of letters before a part. */
+    private static int getPrefixLength(int length, int part) {
+        return part * length / PART_COUNT;
     }
 
-    private static int computeKey(NameScope scope, long hash, int length) {
-        int scopeIndex = scope == NameScope.EDITED_END ? 1 : scope == NameScope.EDITED_START ? 2 : 3;
-        return Terms.computeKey(Terms.PARTY, hash + 4L * length + scopeIndex);
+    /** Returns the number of letters after a part and the next letter, which a transposition may change too. */
+    private static int getSuffixLength(int length, int part) {
+        return Math.max(0, length - getPrefixLength(length, part + 1) - 1);
+    }
+
+    private static int computeKey(int kind, long hash, int length) {
+        return Terms.computeKey(Terms.PARTY, hash + (long) KIND_COUNT * length + kind);
     }
 }

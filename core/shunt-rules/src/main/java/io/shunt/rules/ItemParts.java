@@ -55,7 +55,7 @@ final class ItemParts {
     }
 
     static Stream<String> splitSides(String name) {
-        return SLASH.splitAsStream(name);
+        return containsAny(name, "/／") ? SLASH.splitAsStream(name) : Stream.of(name);
     }
 
     /** Compares the text as written, because the readings of "Ma Li" and "M. Ali" would match Mali. */

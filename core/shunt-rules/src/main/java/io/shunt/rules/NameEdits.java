@@ -17,14 +17,10 @@ final class NameEdits {
         return false;
     }
 
-    /** Returns whether the phrase in a range of {@code phrases} occurs in {@code field} after one edit. */
-    static boolean containsEdited(NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd) {
+    /** Returns whether {@code phrase} occurs in {@code field} after one edit. */
+    static boolean containsEdited(NormalizedText field, String phrase) {
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
-            if (mayBeEdited(field, start, phrases, phraseStart, phraseEnd)
-                    && isEdited(
-                            field,
-                            start,
-                            phrases.subSequence(phraseStart, phraseEnd).toString())) {
+            if (mayBeEdited(field, start, phrase) && isEdited(field, start, phrase)) {
                 return true;
             }
         }
@@ -47,36 +43,33 @@ final class NameEdits {
         return false;
     }
 
-    /** Ignores gaps and allocates nothing, because most candidates share only half of their letters with the field. */
-    private static boolean mayBeEdited(
-            NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+    /** Ignores the gaps inside the phrase and allocates nothing, because most candidates differ in more letters. */
+    private static boolean mayBeEdited(NormalizedText field, int start, String phrase) {
         int index = start;
-        int phraseIndex = phraseStart;
-        while (phraseIndex < end && index < field.length() && field.charAt(index) == phrases.charAt(phraseIndex)) {
+        int offset = 0;
+        // If the last letter was deleted, the field's next token may start with it.
+        while (offset + 1 < phrase.length() && index < field.length() && field.charAt(index) == phrase.charAt(offset)) {
             index = findNextLetter(field, index);
-            phraseIndex = findNextLetter(phrases, phraseIndex, end);
+            offset = findNextLetter(phrase, offset);
         }
-        int next = findNextLetter(field, index);
-        int phraseNext = findNextLetter(phrases, phraseIndex, end);
-        // After a substitution or a transposition, the letters agree from the second next on.
-        return startsWithLetters(field, index, phrases, phraseNext, end)
-                || startsWithLetters(field, next, phrases, phraseIndex, end)
-                || startsWithLetters(
-                        field, findNextLetter(field, next), phrases, findNextLetter(phrases, phraseNext, end), end);
+        int nextIndex = findNextLetter(field, index);
+        int nextOffset = findNextLetter(phrase, offset);
+        return hasRest(field, index, phrase, nextOffset)
+                || hasRest(field, nextIndex, phrase, offset)
+                || hasRest(field, nextIndex, phrase, nextOffset)
+                || hasRest(field, findNextLetter(field, nextIndex), phrase, findNextLetter(phrase, nextOffset));
     }
 
-    private static boolean startsWithLetters(
-            NormalizedText field, int start, CharSequence phrases, int phraseStart, int end) {
+    /** Returns whether the letters of the phrase from {@code startOffset} are at {@code start}, and end a token. */
+    private static boolean hasRest(NormalizedText field, int start, String phrase, int startOffset) {
         int index = start;
-        for (int phraseIndex = phraseStart;
-                phraseIndex < end;
-                phraseIndex = findNextLetter(phrases, phraseIndex, end)) {
-            if (index >= field.length() || field.charAt(index) != phrases.charAt(phraseIndex)) {
+        for (int offset = startOffset; offset < phrase.length(); offset = findNextLetter(phrase, offset)) {
+            if (index >= field.length() || field.charAt(index) != phrase.charAt(offset)) {
                 return false;
             }
             index = findNextLetter(field, index);
         }
-        return true;
+        return index >= field.length() || field.isTokenStart(index);
     }
 
     /** Tries the edits at each offset up to the first letter that differs, with the field's letter at that offset. */
@@ -138,7 +131,7 @@ final class NameEdits {
         return index + (index + 1 < field.length() && NormalizedText.isGap(field.charAt(index + 1)) ? 2 : 1);
     }
 
-    private static int findNextLetter(CharSequence phrases, int index, int end) {
-        return index + (index + 1 < end && NormalizedText.isGap(phrases.charAt(index + 1)) ? 2 : 1);
+    private static int findNextLetter(String phrase, int offset) {
+        return offset + (offset + 1 < phrase.length() && NormalizedText.isGap(phrase.charAt(offset + 1)) ? 2 : 1);
     }
 }

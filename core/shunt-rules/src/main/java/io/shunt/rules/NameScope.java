@@ -13,10 +13,8 @@ enum NameScope {
     WHOLE_NAME("!"),
     /** The phrase starts with the field, apart from the field's leading legal forms and salutations. */
     TRUNCATED("#"),
-    /** The phrase with one edit is some consecutive tokens. It is found by its first half, so the edit is after that. */
-    EDITED_END("$"),
-    /** Like {@link #EDITED_END}, but the phrase is found by its second half. */
-    EDITED_START("%"),
+    /** The phrase with one edit is some consecutive tokens. One more gap character selects its key in {@link FuzzySearch}. */
+    EDITED("$"),
     /** The phrase has two tokens, and the field has one more between them. */
     SPLIT("&");
 
@@ -40,8 +38,7 @@ enum NameScope {
         return switch (firstCharacter) {
             case '!' -> WHOLE_NAME;
             case '#' -> TRUNCATED;
-            case '$' -> EDITED_END;
-            case '%' -> EDITED_START;
+            case '$' -> EDITED;
             case '&' -> SPLIT;
             default -> TOKENS;
         };
@@ -71,16 +68,24 @@ enum NameScope {
                 (field.contains(phrases, start, end) && isWholeName(field, phrases, start, end))
                         || (field.containsInverted(phrases, start, end)
                                 && field.countLetters(0) == NormalizedText.countLetters(phrases, start, end));
-            case EDITED_END, EDITED_START ->
-                field.listOrders().stream().anyMatch(order -> NameEdits.containsEdited(order, phrases, start, end));
-            case SPLIT ->
-                field.listOrders().stream().anyMatch(order -> NameEdits.containsSplit(order, phrases, start, end));
+            case EDITED, SPLIT -> {
+                NormalizedText inversion = field.findInversion();
+                yield isFuzzyMatch(field, phrases, start, end)
+                        || (inversion != null && isFuzzyMatch(inversion, phrases, start, end));
+            }
             case TRUNCATED ->
                 field.length() > 0
                         && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
                                         && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);
         };
+    }
+
+    private boolean isFuzzyMatch(NormalizedText field, CharSequence phrases, int start, int end) {
+        return this == SPLIT
+                ? NameEdits.containsSplit(field, phrases, start, end)
+                : NameEdits.containsEdited(
+                        field, phrases.subSequence(start + 1, end).toString());
     }
 
     private static boolean isWholeName(NormalizedText field, CharSequence phrases, int start, int end) {

@@ -70,7 +70,8 @@ final class NewItems {
     }
 
     private static @Nullable String findSecondName(String item) {
-        for (Matcher marker = DerivedNames.ALIAS_MARKER.matcher(item); marker.find(); ) {
+        for (Matcher marker = DerivedNames.ALIAS_MARKER.matcher(item);
+                DerivedNames.mayHaveAliasMarker(item) && marker.find(); ) {
             if (ItemParts.isName(item.substring(0, marker.start())) && ItemParts.isName(item.substring(marker.end()))) {
                 return "may be two names around %s; make each an item, or put a hyphen before that word if it belongs to the name"
                         .formatted(RuleField.quote(marker.group().substring(1).strip()));

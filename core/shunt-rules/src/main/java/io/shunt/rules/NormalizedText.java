@@ -49,6 +49,9 @@ final class NormalizedText {
     /** The length of the text before the first {@code &}. */
     private int ampersandIndex = Integer.MAX_VALUE;
 
+    /** Computed on first use. */
+    private @Nullable NormalizedText inversion;
+
     private boolean readingsDiffer;
     private boolean hasCaselessLetter;
 
@@ -225,9 +228,13 @@ final class NormalizedText {
         return getPhrase(comma + 1, Math.min(end, findComma(comma + 1))) + HARD_GAP + getPhrase(start, comma);
     }
 
-    /** Returns this text and, if it has a comma, its inversion at the first. */
-    List<NormalizedText> listOrders() {
-        return findComma(0) == length ? List.of(this) : List.of(this, new NormalizedText(invertName(0, length)));
+    /** Returns the inversion of this text at its first comma, or null if it has none. */
+    @Nullable
+    NormalizedText findInversion() {
+        if (inversion == null && commaIndexes != null && findComma(0) < length) {
+            inversion = new NormalizedText(invertName(0, length));
+        }
+        return inversion;
     }
 
     private int comparePhrase(int start, CharSequence phrases, int phraseStart, int phraseEnd, int resultAtTextEnd) {

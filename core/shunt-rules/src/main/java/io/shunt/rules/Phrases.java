@@ -92,9 +92,16 @@ final class Phrases {
 
     private void addVariant(String phrase) {
         addPhrase((match == NameMatch.WHOLE_NAME ? NameScope.WHOLE_NAME : scope).markPhrase(phrase));
-        if (match == NameMatch.FUZZY && scope == NameScope.TOKENS && NameEdits.hasEditableWord(phrase)) {
-            addPhrase(NameScope.EDITED_END.markPhrase(phrase));
-            addPhrase(NameScope.EDITED_START.markPhrase(phrase));
+    }
+
+    /** A legal form is not edited, because the name matches without it. It would also give many names the same key. */
+    private void addVariant(String phrase, boolean isWithinCore) {
+        addVariant(phrase);
+        if (isWithinCore
+                && match == NameMatch.FUZZY
+                && scope == NameScope.TOKENS
+                && NameEdits.hasEditableWord(phrase)) {
+            FuzzySearch.forEachEditedPhrase(phrase, this::addPhrase);
         }
     }
 
@@ -217,7 +224,7 @@ final class Phrases {
             wordStart = starts.previousSetBit(wordStart - 1);
         }
         for (int end = coreEnd; end > 0; end = ends.nextSetBit(end + 1)) {
-            addVariant(name.getPhrase(coreStart, end));
+            addVariant(name.getPhrase(coreStart, end), end == coreEnd);
             if (wordStart < coreStart) {
                 addVariant(name.getPhrase(wordStart, end));
             }
@@ -228,31 +235,31 @@ final class Phrases {
         // What looks like a legal form can belong to a person's name, which is then inverted whole: "KIM, Se Hun".
         boolean hasLegalForm = coreEnd - coreStart < name.length();
         if (name.findComma(coreStart) < coreEnd) {
-            addVariant(name.invertName(coreStart, coreEnd));
+            addVariant(name.invertName(coreStart, coreEnd), /* isWithinCore= */ true);
             if (hasLegalForm) {
                 addVariant(name.invertName(0, name.length()));
             }
         } else if (hasLegalForm && name.findComma(0) == name.length()) {
             addVariant(name.toString());
         }
-        addVariantsWithoutAffixes(name, coreStart, coreEnd);
+        addVariantsWithoutAffixes(name, coreStart, coreEnd, /* isWithinCore= */ true);
         if (hasLegalForm && (name.findComma(coreStart) < coreEnd || name.findComma(0) == name.length())) {
-            addVariantsWithoutAffixes(name, 0, name.length());
+            addVariantsWithoutAffixes(name, 0, name.length(), /* isWithinCore= */ false);
         }
     }
 
-    private void addVariantsWithoutAffixes(NormalizedText name, int start, int end) {
+    private void addVariantsWithoutAffixes(NormalizedText name, int start, int end, boolean isWithinCore) {
         int suffixGap = NameAffixes.skipSuffixes(name, start, end);
         // One word is no person's whole name: "Fund II" is not "Fund".
         if (suffixGap > start
                 && suffixGap < end
                 && name.getPhrase(start, suffixGap).indexOf(NormalizedText.HARD_GAP) >= 0) {
-            addVariant(name.getPhrase(start, suffixGap));
+            addVariant(name.getPhrase(start, suffixGap), isWithinCore);
         }
         if (name.findComma(start) < end) {
             NormalizedText stripped = NameAffixes.removeAffixes(name, start, end);
             if (stripped != null && stripped.findComma(0) < stripped.length()) {
-                addVariant(stripped.invertName(0, stripped.length()));
+                addVariant(stripped.invertName(0, stripped.length()), isWithinCore);
             }
         }
     }

@@ -91,9 +91,7 @@ final class ScanFeatures {
 
     private void collectFuzzyKeys(FieldText name, KeyFilter filter) {
         for (NormalizedText reading : name.getReadings(fields)) {
-            for (NormalizedText order : reading.listOrders()) {
-                fuzzyNames.collectKeys(order, filter, name.phraseKeys);
-            }
+            fuzzyNames.collectKeys(reading, filter, name.phraseKeys);
         }
     }
 

@@ -78,6 +78,7 @@ class DoubtfulScansTest {
             PARTY | Quorvane Metals {QMT} | Quorvane Metals
             PARTY | Quorvane Metals "QMT" | Quorvane Metals
             PARTY | Quorvane Metals "QMT | Quorvane Metals Ltd
+            PARTY | OOO Quorvane Metals "QMT" | Quorvane Metals Ltd
             PARTY | Quorvane Metals 'QMT' | Quorvane Metals
             PARTY | Quorvane Metals „QMT“ | QMT
             PARTY | Завод «Велматек» ООО | ООО Велматек
@@ -139,6 +140,9 @@ class DoubtfulScansTest {
             PARTY | International Trading Company of Quorvane | Norte International Trading Company
             KEYWORD | precision machinery manufacturing tools | precision machinery manufacturing t
             PARTY | Osvin Tarvel 'Ali Morenza | Osvin Tarvel
+            PARTY | Joint Stock Company 'Velmatek' | Norte Joint Stock Company
+            PARTY | Joint Stock Company (Velmatek) | Norte Joint Stock Company
+            PARTY | JSC Commercial Bank "Velmatek" | Norte Commercial Bank
             PARTY | CAF | Quorvane Precision Machinery Café
             HS_PREFIX | 07 | HS=8507
             HS_PREFIX | 30 | 8471 3010
@@ -294,7 +298,7 @@ class DoubtfulScansTest {
         var random = new Random(3);
         String pieces =
                 "M|rvik|rvik|o|ö|?|??|\uFFFD|Ã|ã|¶|œ|Œ|â|€|Р|і|=C3|=B6|=20|=|5|_x00F6_|\\xc3|\\266|\\ud840|\\udc00"
-                        + "|&ouml|&amp|;|<c3>|<U+00F6>| | |Sondervik Industrieanlagen |The |\"|'|(|)|«|»|...";
+                        + "|&ouml|&amp|;|<c3>|<U+00F6>| | |Sondervik Industrieanlagen |The |OOO |\"|'|(|)|«|»|...";
         List<String> texts =
                 Stream.generate(() -> drawText(random, pieces, 7)).limit(1_500).toList();
         assertAgreement(

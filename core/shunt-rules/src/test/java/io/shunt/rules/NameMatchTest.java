@@ -53,6 +53,7 @@ class NameMatchTest {
             Bank Velma Nord | Bank Velma |
             Quorvane Metals Ltd | Qorvane Metals GmbH | FUZZY
             Quorvane Metals Ltd | Qorvane Metal |
+            Velmaa | Velma ab | FUZZY
             Melli-Iran | Melliran | FUZZY
             Велматек | ООО Велмотек | FUZZY
             Plant 12345 | Plant 12346 |
@@ -174,7 +175,7 @@ class NameMatchTest {
     }
 
     private static String drawName(Random random) {
-        String words = "aabab|babba|abbaab|bbbbb|abab|ba|a|de|Ltd|bank|ab1ab|жабба|Jr";
+        String words = "aabab|babba|abbaab|bbbbb|abaabbabbaa|abab|ba|a|de|Ltd|bank|ab1ab|жабба|Jr";
         var name = new StringBuilder(pick(random, words));
         for (int count = random.nextInt(4); count > 0; count--) {
             name.append(pick(random, " | | | |-|, |.| & ")).append(pick(random, words));

@@ -89,14 +89,20 @@ final class ItemSpellings {
         List<String> shortNames = new ArrayList<>();
         for (String alias : ALIAS_MARKER.split(name, -1)) {
             List<Aside> asides = Aside.findAll(alias);
-            boolean startsWithName = !asides.isEmpty()
-                    && isName(alias.substring(0, asides.getFirst().start()));
+            boolean startsWithName = !asides.isEmpty() && followsName(alias, asides.getFirst());
             for (String text : List.of(alias, startsWithName ? Aside.removeAll(alias) : alias)) {
                 shortNames.add(text);
                 shortNames.add(ARTICLE.matcher(text).replaceAll(""));
             }
         }
         return shortNames;
+    }
+
+    private static boolean followsName(String source, Aside aside) {
+        String before = source.substring(0, aside.start());
+        return isName(before)
+                && !PartyName.hasOnlyForms(Text.parsePlain(before))
+                && !(aside.isQuoted() && PartyName.hasLeadingForm(Text.parsePlain(before)));
     }
 
     private static List<String> listFragments(String name) {

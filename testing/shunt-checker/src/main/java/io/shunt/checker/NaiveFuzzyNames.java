@@ -14,7 +14,7 @@ final class NaiveFuzzyNames {
     /** Returns what {@code match: fuzzy} adds for a reading of an item. */
     static Stream<PartyPattern> listPatterns(Text reading) {
         List<PartyPattern> patterns = new ArrayList<>();
-        PartyName.expandVariants(reading).forEach(variant -> patterns.add(new PartyPattern(variant, Scope.EDITED)));
+        PartyName.expandCoreVariants(reading).forEach(variant -> patterns.add(new PartyPattern(variant, Scope.EDITED)));
         List<Text> words = reading.splitAtHardGaps();
         if (words.size() <= 6
                 && words.stream().noneMatch(word -> isListed(word, WordLists.ORGANIZATION_WORDS))

@@ -54,13 +54,26 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     static Stream<Text> expandVariants(Text reading) {
+        return locateAllForms(reading).flatMap(name -> name.listVariants().stream());
+    }
+
+    /** Returns the variants that lie within a core. */
+    static Stream<Text> expandCoreVariants(Text reading) {
+        return locateAllForms(reading).map(PartyName::getCore).flatMap(core -> {
+            List<Text> variants = new ArrayList<>(List.of(core, core.hasComma() ? invertAtComma(core) : core));
+            addPersonalVariants(core, variants);
+            return variants.stream();
+        });
+    }
+
+    private static Stream<PartyName> locateAllForms(Text reading) {
         PartyName common = locateForms(reading, COMMON, COMMON);
         PartyName all = locateForms(reading, ALL_LEADING, ALL_TRAILING);
         boolean hasOtherCore = !all.starts.last().equals(common.starts.last())
                 || !all.ends.first().equals(common.ends.first());
         return hasOtherCore && !COMMON.contains(all.getCore().characters())
-                ? Stream.concat(common.listVariants().stream(), all.listVariants().stream())
-                : common.listVariants().stream();
+                ? Stream.of(common, all)
+                : Stream.of(common);
     }
 
     /** Returns the core of {@code reading} under the forms of all lists. */
@@ -104,6 +117,10 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     static boolean hasCommonFormOrConjunction(Text reading) {
         return locateForms(reading, COMMON, COMMON).getCore().getLength() < reading.getLength()
                 || findFirstConjunction(reading) < reading.getLength();
+    }
+
+    static boolean hasLeadingForm(Text reading) {
+        return findStarts(reading, ALL_LEADING, reading.getLength()).size() > 1;
     }
 
     static boolean hasTrailingForm(Text reading) {
