@@ -51,11 +51,15 @@ import org.jspecify.annotations.Nullable;
  * validated on its own, so invalid input fails only the request that holds it.
  */
 public final class ShuntClient implements AutoCloseable {
+    /** Version 00 has 55 characters, and later versions may append fields. */
+    private static final int MAX_TRACE_PARENT_LENGTH = 256;
+
     private final ClientEngine engine;
     private final WireClient wire;
     private final ScreenSubmitter screens;
     private final LongUnaryOperator toLoopTime;
     private final Runnable closeTransport;
+    private final String traceParent;
 
     interface ScreenSubmitter {
         CompletableFuture<ScreenResult> submitScreen(Request request, Deadline deadline, @Nullable String station);
@@ -77,6 +81,16 @@ public final class ShuntClient implements AutoCloseable {
         this.screens = screens;
         this.toLoopTime = toLoopTime;
         this.closeTransport = closeTransport;
+        traceParent = "";
+    }
+
+    private ShuntClient(ShuntClient base, String traceParent) {
+        engine = base.engine;
+        wire = base.wire;
+        screens = base.screens;
+        toLoopTime = base.toLoopTime;
+        closeTransport = base.closeTransport;
+        this.traceParent = traceParent;
     }
 
     /** Connects without TLS, which works on loopback only. */
@@ -287,6 +301,16 @@ public final class ShuntClient implements AutoCloseable {
         return engine.getExecutor();
     }
 
+    /**
+     * Returns a view of this client whose screens, sweeps and recalls continue the caller's trace. It is cheap enough for each
+     * call, and closing it closes this client.
+     *
+     * @param traceParent the value of the W3C header of that name. A malformed one is ignored, as that standard requires
+     */
+    public ShuntClient withTraceParent(String traceParent) {
+        return new ShuntClient(this, traceParent.length() > MAX_TRACE_PARENT_LENGTH ? "" : traceParent);
+    }
+
     /** Returns the counters of attempts, failovers and connections. */
     public Metrics getMetrics() {
         return engine.getMetrics();
@@ -302,7 +326,7 @@ public final class ShuntClient implements AutoCloseable {
     private CompletableFuture<ScreenResult> submitScreen(ScreenRequest request, long startNanos, long queryId) {
         try {
             return screens.submitScreen(
-                    Requests.encodeScreen(request, queryId),
+                    addTraceParent(Requests.encodeScreen(request, queryId)),
                     Deadline.after(startNanos, request.deadline()),
                     Requests.findStation(request.scans()));
         } catch (ShuntException e) {
@@ -310,10 +334,16 @@ public final class ShuntClient implements AutoCloseable {
         }
     }
 
+    private Request addTraceParent(Request request) {
+        return traceParent.isEmpty()
+                ? request
+                : request.toBuilder().setTraceParent(traceParent).build();
+    }
+
     private CompletableFuture<QueryResult> submitSweep(SweepRequest request, long startNanos, long queryId) {
         return engine.submit(context -> new SweepCall(
                 context,
-                Requests.encodeSweep(request, queryId),
+                addTraceParent(Requests.encodeSweep(request, queryId)),
                 Deadline.after(startNanos, request.deadline()),
                 /* isOrdered= */ true,
                 _ -> {}));
@@ -323,7 +353,7 @@ public final class ShuntClient implements AutoCloseable {
             RecallRequest request, long startNanos, long queryId, LongConsumer progressListener) {
         return engine.submit(context -> new SweepCall(
                 context,
-                Requests.encodeRecall(request, queryId),
+                addTraceParent(Requests.encodeRecall(request, queryId)),
                 Deadline.after(startNanos, request.deadline()),
                 !request.allowsOlderVersion(),
                 progressListener));

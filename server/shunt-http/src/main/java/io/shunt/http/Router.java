@@ -100,10 +100,11 @@ final class Router {
             // Only a caller with a token can make the server hold a body.
             RequestBody body = new RequestBody(client == null ? 0 : limits.maxBodyBytes(), bodyBudget);
             body.checkDeclaredSize(HttpUtil.getContentLength(request, 0L));
+            String traceParent = request.headers().get("traceparent");
             return new Admitted(
                     new Exchange(
                             route,
-                            client,
+                            client == null || traceParent == null ? client : client.withTraceParent(traceParent),
                             uri.parameters(),
                             request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
                             body,

@@ -14,6 +14,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -42,6 +44,7 @@ final class ApiCaller {
         }
     }
 
+    private final Map<String, String> extraHeaders = new HashMap<>();
     private final String baseUrl;
     private final String token;
     private final JsonNode document;
@@ -92,6 +95,12 @@ final class ApiCaller {
         return call(target, null);
     }
 
+    /** Adds a header to every later request. */
+    ApiCaller setHeader(String name, String value) {
+        extraHeaders.put(name, value);
+        return this;
+    }
+
     Outcome post(String path, String body) {
         return call(path, body);
     }
@@ -119,6 +128,7 @@ final class ApiCaller {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + target))
                 .timeout(Duration.ofMinutes(2))
                 .header("Authorization", "Bearer " + token);
+        extraHeaders.forEach(request::header);
         if (body != null) {
             request.POST(BodyPublishers.ofString(body));
         }

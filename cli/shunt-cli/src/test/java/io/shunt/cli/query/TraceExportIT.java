@@ -77,6 +77,47 @@ class TraceExportIT {
         assertThat(countOccurrences(exported, encodeTraceIdPrefix(queryId))).isEqualTo(serverSpanCount + attemptCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"screen, 1, 0af7651916cd43dd8448eb211c80319c", "sweep, 2, 4bf92f3577b34da6a3ce929d0e0e4736"})
+    void continuesTheCallersTrace(String type, int serverSpanCount, String traceId)
+            throws InterruptedException, IOException {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+        String callerSpanId = "b7ad6b7169203331";
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1")
+                .setHeader("traceparent", "00-" + traceId + "-" + callerSpanId + "-01");
+        String queryId = api.post("/v1/" + type, type.equals("sweep") ? createSweep() : createScreen(1))
+                .assertSuccess()
+                .get("query_id")
+                .asString();
+        // The other tests skip what is exported late.
+        SKIPPED_QUERY_IDS.add(traceId.substring(0, 16));
+
+        StringBuilder exported = new StringBuilder();
+        while (countOccurrences(exported, queryId) < serverSpanCount) {
+            exported.append(requireNonNull(
+                            EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS),
+                            "a span of the query was not exported")
+                    .toString(ISO_8859_1));
+        }
+        assertThat(exported)
+                .contains(
+                        encodeTraceIdPrefix(traceId), new String(HexFormat.of().parseHex(callerSpanId), ISO_8859_1))
+                .doesNotContain(encodeTraceIdPrefix(queryId));
+    }
+
+    @Test
+    void ignoresAMalformedTraceParent() throws IOException {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+
+        JsonNode result = ApiCaller.create(CLUSTER, "coordinator-1")
+                .setHeader("traceparent", "00-xyz")
+                .post("/v1/screen", createScreen(1))
+                .assertSuccess();
+
+        SKIPPED_QUERY_IDS.add(result.get("query_id").asString());
+        assertThat(result.get("row_count").asInt()).isOne();
+    }
+
     @Test
     void servesDespiteUnsupportedSettings() throws IOException {
         TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));

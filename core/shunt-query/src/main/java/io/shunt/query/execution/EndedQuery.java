@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface EndedQuery {
     long getQueryId();
 
+    /** Returns the caller's W3C {@code traceparent}, or an empty string. */
+    default String getTraceParent() {
+        return "";
+    }
+
     boolean isSweep();
 
     /** Returns whether this is a part of a sweep. A part has the rows, and its root the outcome that the client got. */

@@ -351,6 +351,11 @@ public abstract class QueryExecution implements EndedQuery {
     }
 
     @Override
+    public final String getTraceParent() {
+        return request.message().getTraceParent();
+    }
+
+    @Override
     public final long getQueryId() {
         return queryId;
     }

@@ -10,7 +10,9 @@ import io.opentelemetry.api.trace.SpanBuilder;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.resources.Resource;
@@ -26,7 +28,9 @@ import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.execution.EndedQuery;
 import io.shunt.query.execution.QueryObserver;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +42,18 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TraceExporter.class);
     private static final AttributeKey<String> SERVICE_NAME = AttributeKey.stringKey("service.name");
     private static final int MAX_PENDING_QUERY_COUNT = 256;
+
+    private static final TextMapGetter<String> TRACE_PARENT_GETTER = new TextMapGetter<>() {
+        @Override
+        public Iterable<String> keys(String traceParent) {
+            return List.of("traceparent");
+        }
+
+        @Override
+        public @Nullable String get(@Nullable String traceParent, String key) {
+            return key.equals("traceparent") ? traceParent : null;
+        }
+    };
 
     private final OpenTelemetrySdk sdk;
     private final Tracer tracer;
@@ -72,8 +88,8 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
                         "otel.exporter.otlp.protocol", "http/protobuf",
                         "otel.traces.sampler", "parentbased_traceidratio",
                         "otel.traces.sampler.arg", "0.001"))
-                // A host's variables are often meant for all its programs. These do not apply: only root traces are
-                // exported.
+                // A host's variables are often meant for all its programs. These do not apply: only traces are
+                // exported, and only traceparent is read.
                 .addPropertiesCustomizer(_ -> Map.of(
                         "otel.propagators", "none",
                         "otel.metrics.exporter", "none",
@@ -109,7 +125,7 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
         long startEpochNanos = MILLISECONDS.toNanos(context.loop().wallTimeMillis()) - query.getElapsedNanos();
         Span querySpan = QuerySpanIds.startQuerySpan(
                 buildServerSpan(query.isSweep() ? "sweep" : "screen", startEpochNanos)
-                        .setNoParent(),
+                        .setParent(extractCallerContext(query.getTraceParent())),
                 query.getQueryId());
         if (querySpan.isRecording()) {
             // Only the root ends, and so exports, the span of the whole sweep.
@@ -123,6 +139,13 @@ final class TraceExporter implements QueryObserver, AutoCloseable {
             background.submit(
                     () -> finishSpan(span, query, trace, startEpochNanos), _ -> pendingCount--, _ -> pendingCount--);
         }
+    }
+
+    /** Returns the root context unless {@code traceParent} is valid. */
+    private static Context extractCallerContext(String traceParent) {
+        return traceParent.isEmpty()
+                ? Context.root()
+                : W3CTraceContextPropagator.getInstance().extract(Context.root(), traceParent, TRACE_PARENT_GETTER);
     }
 
     private SpanBuilder buildServerSpan(String name, long startEpochNanos) {

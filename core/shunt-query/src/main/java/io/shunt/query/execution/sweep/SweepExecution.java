@@ -167,6 +167,7 @@ public final class SweepExecution extends QueryExecution {
     private Request createPartRequest(PlanNode.Exchange.Part part, Snapshot snapshot) {
         return Request.newBuilder()
                 .setProgressIntervalMicros(query.hasRecall() ? request.message().getProgressIntervalMicros() : 0)
+                .setTraceParent(getTraceParent())
                 .setSweep(query.toBuilder()
                         .setQueryId(getQueryId())
                         .clearCallId()
