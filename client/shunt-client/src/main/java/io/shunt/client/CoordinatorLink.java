@@ -32,6 +32,7 @@ final class CoordinatorLink {
     }
 
     private final Peer peer;
+private final PeerLoad peerLoad;
     private final Set<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Member member;
     private Connection connection = Connection.UNOPENED;
@@ -46,8 +47,19 @@ final class CoordinatorLink {
     private long pingedAtNanos;
     private long openedAtNanos;
 
-    CoordinatorLink(Peer peer) {
-        this.peer = peer;
+    /** The newest {@code CoordinatorStatus.peer_load} on any link of a client. */
+static final class PeerLoad {
+private double load;
+private long reportedAtNanos;
+
+double getLoad(long nowNanos) {
+return nowNanos - reportedAtNanos < MAX_SILENCE_NANOS ? load : 0;
+}
+}
+
+CoordinatorLink(Peer peer, PeerLoad peerLoad) {
+this.peer = peer;
+this.peerLoad = peerLoad;
     }
 
     Peer getPeer() {
@@ -113,6 +125,8 @@ final class CoordinatorLink {
         connection = Connection.CONNECTED;
         status = newStatus;
         statusNanos = nowNanos;
+peerLoad.load = newStatus.getPeerLoad();
+peerLoad.reportedAtNanos = nowNanos;
         refusal = null;
         if (delayNanos <= MAX_JITTER_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
@@ -147,9 +161,10 @@ final class CoordinatorLink {
         }
     }
 
-    /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. */
-    void markSilentIfUnheardSince(long sinceNanos) {
-        silent |= heardAtNanos < sinceNanos;
+    /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. A full
+ * one gets longer, because its delay explains a short silence, and diverted screens would overload its substitute too. */
+void markSilentIfUnheardSince(long sinceNanos, long nowNanos) {
+silent |= heardAtNanos < sinceNanos && (hasSpareCapacity(nowNanos) || nowNanos - statusNanos > Timing.MIN_BACKOFF_NANOS);
     }
 
     Penalty getPenalty() {
@@ -175,12 +190,24 @@ final class CoordinatorLink {
         return silent;
     }
 
-    /** Without a recent report, a coordinator is assumed to have some. */
-    boolean hasSpareCapacity(long nowNanos) {
-        return CoordinatorRouting.hasSpareCapacity(status.getLoad()) || nowNanos - statusNanos >= MAX_SILENCE_NANOS;
-    }
+    /** Without a recent report, a coordinator is assumed to be as busy as most. */
+double estimateLoad(long nowNanos) {
+return nowNanos - statusNanos < MAX_SILENCE_NANOS ? status.getLoad() : peerLoad.getLoad(nowNanos);
+}
 
-    /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
+boolean hasSpareCapacity(long nowNanos) {
+return CoordinatorRouting.hasSpareCapacity(estimateLoad(nowNanos));
+}
+
+/** Returns whether this coordinator should get a copy of a call that {@code other} is late with, or has refused. */
+boolean canRelieve(CoordinatorLink other, long nowNanos) {
+double otherLoad = other.estimateLoad(nowNanos);
+boolean isOtherBusy = !other.silent && otherLoad > CoordinatorRouting.BUSY_LOAD && otherLoad <= CoordinatorRouting.STALLING_LOAD;
+// Copies from a busy coordinator are many, and each brings its group's writes.
+return isOtherBusy ? estimateLoad(nowNanos) < CoordinatorRouting.CALM_LOAD : hasSpareCapacity(nowNanos);
+}
+
+/** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
     void onSkipped(long nowNanos) {
         if (connection != Connection.UNOPENED && getPenalty() != Penalty.NONE) {
             refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);

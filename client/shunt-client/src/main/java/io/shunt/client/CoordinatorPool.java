@@ -33,6 +33,7 @@ final class CoordinatorPool implements Coordinators {
     private final Network network;
     private final List<String> seedAddresses;
     private final Router router;
+private final CoordinatorLink.PeerLoad peerLoad = new CoordinatorLink.PeerLoad();
     private final Map<String, CoordinatorLink> linkByPeerId = new LinkedHashMap<>();
     private Cancellable refreshTimer = () -> {};
     private long topologyEpoch = -1;
@@ -251,6 +252,6 @@ final class CoordinatorPool implements Coordinators {
 
     private CoordinatorLink getLink(String peerId, String address) {
         network.setAddress(peerId, address);
-        return linkByPeerId.computeIfAbsent(peerId, _ -> new CoordinatorLink(network.getPeer(peerId)));
+        return linkByPeerId.computeIfAbsent(peerId, _ -> new CoordinatorLink(network.getPeer(peerId), peerLoad));
     }
 }

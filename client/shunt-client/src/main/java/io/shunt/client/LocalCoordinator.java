@@ -7,7 +7,7 @@ final class LocalCoordinator implements Coordinators {
     private final CoordinatorLink link;
 
     LocalCoordinator(Peer peer) {
-        link = new CoordinatorLink(peer);
+        link = new CoordinatorLink(peer, new CoordinatorLink.PeerLoad());
     }
 
     @Override

@@ -123,7 +123,12 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     final void onDisconnect(Attempt attempt) {
-        removeFailedAttempt(attempt);
+// When many coordinators crash at once, a retry can leave before the client knows that its connection is lost too.
+if (nanoTime() - attempt.getStartNanos() < MAX_JITTER_NANOS && attemptCount > 1 && attemptCount < 4 * MAX_RETRY_COUNT) {
+context.removeAttempt(attempt);
+} else {
+removeFailedAttempt(attempt);
+}
         if (hasRunningAttempt()) {
             return;
         }
@@ -249,7 +254,7 @@ abstract class RoutedCall<T> extends Call<T> {
     final void markSilentLinks() {
         for (Attempt attempt : attempts) {
             if (attempt.isRunning()) {
-                attempt.getLink().markSilentIfUnheardSince((quietSinceNanos + nanoTime()) / 2);
+                attempt.getLink().markSilentIfUnheardSince((quietSinceNanos + nanoTime()) / 2, nanoTime());
             }
         }
     }
@@ -301,7 +306,7 @@ abstract class RoutedCall<T> extends Call<T> {
                 && deadline.endNanos() - nanoTime() >= MAX_JITTER_NANOS;
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
         if (link == null
-                || (reason != AttemptReason.UNAVAILABLE && !link.hasSpareCapacity(nanoTime()))
+                || (reason != AttemptReason.UNAVAILABLE && !link.canRelieve(attempts.getLast().getLink(), nanoTime()))
                 || (request.hasScreen()
                         && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
             return false;

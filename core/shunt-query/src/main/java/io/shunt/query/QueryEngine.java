@@ -1,5 +1,6 @@
 package io.shunt.query;
 
+import io.shunt.query.admission.OverloadController;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -90,6 +91,7 @@ public final class QueryEngine implements Component {
     private final Batcher batcher;
     private final LoadMeter loadMeter;
     private final InputShedder shedder;
+private final OverloadController overload;
     private final MemoryBudget memory;
     private final Supplier<CoordinatorStatus> statusSource = this::getStatus;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
@@ -150,6 +152,7 @@ public final class QueryEngine implements Component {
         batcher = new Batcher(config, model, pins, writer);
         loadMeter = new LoadMeter(loop, config);
         shedder = new InputShedder(config);
+overload = new OverloadController(loop);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
@@ -188,7 +191,7 @@ public final class QueryEngine implements Component {
     /** Starts an authorized screen, sweep or store. Throws {@link ShuntException} if it is refused at once. */
     public void submit(ClientRequest request) {
         assignments.recordRequest(request.message().getRoutingStation());
-        checkWait(request);
+        admitRequest(request);
         long delayNanos = batcher.computeDelayNanos(request.getTimeoutNanos(), queries.getRunningCount());
         // Input waits for the tick only while that is a small part of the wait for a batch.
         defersInput = delayNanos >= 4 * config.tickNanos;
@@ -220,13 +223,13 @@ public final class QueryEngine implements Component {
         return pins.add(onPinned);
     }
 
-    private void checkWait(ClientRequest request) {
+    private void admitRequest(ClientRequest request) {
         try {
             shedder.checkWait(
                     request.arrivalNanos() - request.getSentNanos(),
                     request.getTimeoutNanos(),
-                    isPartitionedFromCatalog(),
-                    request.arrivalNanos());
+                    isPartitionedFromCatalog(), request.arrivalNanos());
+overload.admitRequest(request.message(), request.getTimeoutNanos(), request.arrivalNanos());
         } catch (ShuntException e) {
             queries.reportRefusal(request);
             throw e;
@@ -257,7 +260,7 @@ public final class QueryEngine implements Component {
     private void startPart(ClientRequest request) {
         request.message().getSweep().getStationsList().forEach(assignments::recordRequest);
         try {
-            checkWait(request);
+            admitRequest(request);
             queries.startQuery(new PartSubscription(request, queries, parts, pins));
         } catch (ShuntException e) {
             request.fail(Failures.fromException(e));
@@ -322,6 +325,7 @@ public final class QueryEngine implements Component {
         scheduleTick();
 
         loadMeter.recordTick(lateNanos);
+overload.recordTick(lateNanos, nowNanos);
         if (lateNanos > 2 * config.tickNanos) {
             tasks.recordOwnStall(lateNanos, nowNanos);
         }
@@ -365,7 +369,7 @@ public final class QueryEngine implements Component {
             loadMeter.setExternalLoad(Math.max(pinLoad, 2 * unusableShare * unusableShare));
             Member member = getTopology().findMember(context.nodeId());
             status = CoordinatorStatus.newBuilder()
-                    .setLoad((float) loadMeter.getLoad(nowNanos))
+                    .setLoad((float) Math.max(loadMeter.getLoad(nowNanos), overload.isShedding(nowNanos) ? 1 : 0)).setPeerLoad(assignments.getPeerLoad())
                     .setDraining(draining
                             || !hasPinned()
                             || queries.getDecisionRecorder().isOverloaded()

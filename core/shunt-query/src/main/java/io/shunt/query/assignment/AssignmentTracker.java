@@ -52,7 +52,8 @@ public final class AssignmentTracker {
     private Map<String, Integer> rankByLoopId = Map.of();
     private Cancellable timer = () -> {};
     private long countedSinceNanos;
-    private long outlierUntilNanos;
+    private LoadPoll lastPoll = LoadPoll.getDefaultInstance();
+private long polledAtNanos;
 
     /** {@code measureLoad} returns a report with this loop's load and availability. */
     public AssignmentTracker(NodeContext context, Supplier<LoadReport.Builder> measureLoad) {
@@ -72,8 +73,17 @@ public final class AssignmentTracker {
 
     /** Returns whether the balancer has lately found this loop far slower than its peers. */
     public boolean isOutlier() {
-        return loop.nanoTime() < outlierUntilNanos;
-    }
+        return getRecentPoll().getIsOutlier();
+}
+
+/** Returns the median load of the loops, or 0 if it is unknown. */
+public float getPeerLoad() {
+return getRecentPoll().getPeerLoad();
+}
+
+private LoadPoll getRecentPoll() {
+return loop.nanoTime() - polledAtNanos < 4 * getPollIntervalNanos() ? lastPoll : LoadPoll.getDefaultInstance();
+}
 
     public void onTopology(Topology newTopology) {
         topology = newTopology;
@@ -106,8 +116,7 @@ public final class AssignmentTracker {
     }
 
     private void answerPoll(Peer sender, LoadPoll poll) {
-        adoptMoves(poll.getMoves());
-        recordOutlier(poll.getIsOutlier());
+        recordPoll(poll);
         if (poll.getRank() < rankByLoopId.getOrDefault(context.nodeId(), 0)) {
             awaitPoll();
         }
@@ -118,11 +127,13 @@ public final class AssignmentTracker {
         sendMessage(sender, ExecutionMessage.newBuilder().setLoadReport(report));
     }
 
-    private void recordOutlier(boolean isOutlier) {
-        outlierUntilNanos = isOutlier ? loop.nanoTime() + 4 * getPollIntervalNanos() : 0;
-    }
+    private void recordPoll(LoadPoll poll) {
+adoptMoves(poll.getMoves());
+lastPoll = poll;
+polledAtNanos = loop.nanoTime();
+}
 
-    private void adoptMoves(GroupMoves moves) {
+private void adoptMoves(GroupMoves moves) {
         if (moves.getVersion() > assignment.getMoves().getVersion()) {
             assignment = assignment.withMoves(moves);
         }
@@ -163,16 +174,12 @@ public final class AssignmentTracker {
     private void pollLoops() {
         long nowNanos = loop.nanoTime();
         for (Member member : assignment.getLoops()) {
-            boolean isOutlier = balancer.isOutlier(member.getId(), nowNanos);
-            if (member.getId().equals(context.nodeId())) {
-                recordOutlier(isOutlier);
-                recordReport(createReport().build());
-            } else {
-                LoadPoll.Builder poll = LoadPoll.newBuilder()
-                        .setRank(rankByLoopId.getOrDefault(context.nodeId(), 0))
-                        .setMoves(assignment.getMoves())
-                        .setIsOutlier(isOutlier);
-                sendMessage(
+            LoadPoll poll = LoadPoll.newBuilder().setRank(rankByLoopId.getOrDefault(context.nodeId(), 0)).setMoves(assignment.getMoves()).setIsOutlier(balancer.isOutlier(member.getId(), nowNanos)).setPeerLoad((float) balancer.getMedianLoad()).build();
+if (member.getId().equals(context.nodeId())) {
+recordPoll(poll);
+recordReport(createReport().build());
+} else {
+sendMessage(
                         context.network().getPeer(member.getId()),
                         ExecutionMessage.newBuilder().setLoadPoll(poll));
             }

@@ -1,5 +1,7 @@
 package io.shunt.query.assignment;
 
+import static io.shunt.protocol.CoordinatorRouting.CALM_LOAD;
+import static io.shunt.protocol.CoordinatorRouting.BUSY_LOAD;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,12 +24,6 @@ import java.util.TreeMap;
  * alone makes a loop busy, and undoes both once the load is far lower. See journal/decisions/home-coordinators.md.
  */
 final class GroupBalancer {
-    /** A loop gives up groups above this load. */
-    static final double BUSY_LOAD = 0.65;
-
-    /** A move is undone only if that leaves the loops below this load. */
-    static final double CALM_LOAD = 0.45;
-
     /** A move must lower the higher load of its two loops by this much. */
     private static final double MIN_GAIN = 0.08;
 
@@ -39,8 +35,13 @@ final class GroupBalancer {
 
     private final Map<String, LoopLoad> loadByLoopId = new LinkedHashMap<>();
     private final Map<Integer, Long> settledAtNanosByGroupId = new HashMap<>();
+private double medianLoad;
 
-    void recordReport(Member loop, LoadReport report, long nowNanos) {
+    double getMedianLoad() {
+return medianLoad;
+}
+
+void recordReport(Member loop, LoadReport report, long nowNanos) {
         loadByLoopId.computeIfAbsent(loop.getId(), _ -> new LoopLoad(loop)).recordReport(report, nowNanos);
     }
 
@@ -59,7 +60,9 @@ final class GroupBalancer {
                 loops.add(loop);
             }
         }
-        if (loops.size() < 2) {
+        double[] loads = loops.stream().mapToDouble(LoopLoad::getLoad).sorted().toArray();
+medianLoad = loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];
+if (loops.size() < 2) {
             return assignment.getMoves().getMovesList();
         }
         markOutliers(loops, nowNanos);
@@ -68,14 +71,12 @@ final class GroupBalancer {
         return moves;
     }
 
-    private static void markOutliers(List<LoopLoad> loops, long nowNanos) {
-        double[] loads =
-                loops.stream().mapToDouble(LoopLoad::getLastingLoad).sorted().toArray();
-        long outlierCount = loops.stream()
+    private void markOutliers(List<LoopLoad> loops, long nowNanos) {
+long outlierCount = loops.stream()
                 .filter(loop -> loop.quarantine.isRunning(nowNanos))
                 .count();
         for (LoopLoad loop : loops) {
-            if (loads[loads.length / 2] < CALM_LOAD
+            if (medianLoad < CALM_LOAD
                     && !CoordinatorRouting.hasSpareCapacity(loop.getLastingLoad())
                     && !loop.quarantine.isRunning(nowNanos)
                     && ++outlierCount <= MAX_OUTLIER_SHARE * loops.size()) {

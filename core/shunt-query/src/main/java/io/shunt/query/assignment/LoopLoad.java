@@ -79,7 +79,11 @@ final class LoopLoad {
         return report.getIsUnavailable();
     }
 
-    /** Returns the lower of the last two loads, since one can be the backlog of a pause. */
+    double getLoad() {
+return report.getLoad();
+}
+
+/** Returns the lower of the last two loads, since one can be the backlog of a pause. */
     double getLastingLoad() {
         return Math.min(previousLoad, report.getLoad()) + addedLoad;
     }

@@ -121,13 +121,18 @@ public final class NodeModel {
         return failedSinceNanos < 0 ? 0 : nowNanos - failedSinceNanos;
     }
 
-    public boolean isUsable() {
+    /** Returns whether the node is silent or stalls. */
+public boolean isFailed() {
+return failedSinceNanos >= 0;
+}
+
+public boolean isUsable() {
         return isHealthy() && (isDrainIgnored || !member.getDraining());
     }
 
     /** Returns whether the node answers and is not stopping. An operator may have drained it. */
     public boolean isHealthy() {
-        return failedSinceNanos < 0 && !load.getDraining();
+        return !isFailed() && !load.getDraining();
     }
 
     void setDrainIgnored(boolean isIgnored) {

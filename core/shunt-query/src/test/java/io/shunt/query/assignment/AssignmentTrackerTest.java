@@ -1,5 +1,6 @@
 package io.shunt.query.assignment;
 
+import io.shunt.protocol.CoordinatorRouting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.Assignment;
@@ -92,7 +93,7 @@ class AssignmentTrackerTest {
         long version = getAssignment().getMoves().getVersion();
         runSeconds(30);
 
-        assertThat(loops).allMatch(loop -> loop.load <= GroupBalancer.BUSY_LOAD);
+        assertThat(loops).allMatch(loop -> loop.load <= CoordinatorRouting.BUSY_LOAD);
         assertThat(loops)
                 .map(loop -> loop.tracker.getAssignment().getMoves().getVersion())
                 .containsOnly(version);
@@ -113,7 +114,7 @@ class AssignmentTrackerTest {
         runSeconds(30);
 
         double evenLoad = activeGroupCount * groupLoad / LOOP_COUNT;
-        assertThat(loops).allMatch(loop -> loop.load <= Math.max(GroupBalancer.BUSY_LOAD, 1.2 * evenLoad));
+        assertThat(loops).allMatch(loop -> loop.load <= Math.max(CoordinatorRouting.BUSY_LOAD, 1.2 * evenLoad));
 
         Arrays.fill(groupLoads, 0.05);
         runSeconds(120);
@@ -128,7 +129,7 @@ class AssignmentTrackerTest {
 
         runSeconds(10);
 
-        assertThat(loops).allMatch(loop -> loop.load <= GroupBalancer.BUSY_LOAD);
+        assertThat(loops).allMatch(loop -> loop.load <= CoordinatorRouting.BUSY_LOAD);
         assertThat(getAssignment().listHomes(hotGroupId)).hasSize(1);
     }
 

@@ -52,14 +52,13 @@ public final class PartRouter {
         NodeModel home = getNode(
                 homes.get(homes.size() == 1 ? 0 : group.getStationsList().indexOf(station) % homes.size()));
         boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos
-                || home.getMember().getDraining()
-                || home.getLoad().getDraining();
+                || isDraining(home, nowNanos);
         return (isLost ? selectNode(home, group, List.of(), nowNanos) : home).getId();
     }
 
     NodeModel selectCoordinator(PlanNode.Exchange.Part part, List<PartTask> earlierTasks, long nowNanos) {
         NodeModel home = tasks.getHealth().findNode(part.homeId());
-        if (home != null && computePenalty(home, earlierTasks) == Penalty.NONE) {
+        if (home != null && computePenalty(home, earlierTasks, nowNanos) == Penalty.NONE) {
             return home;
         }
         return selectNode(home, getTopology().requireGroup(part.stations().getFirst()), earlierTasks, nowNanos);
@@ -74,7 +73,7 @@ public final class PartRouter {
         }
         int index = CoordinatorRouting.selectIndex(
                 loops,
-                member -> computePenalty(getNode(member), earlierTasks),
+                member -> computePenalty(getNode(member), earlierTasks, nowNanos),
                 member -> CoordinatorRouting.hasSpareCapacity(
                         getNode(member).getLoad().getUtilization()));
         NodeModel selected = getNode(loops.get(index));
@@ -88,13 +87,18 @@ public final class PartRouter {
         return requireNonNull(tasks.getHealth().findNode(member.getId()));
     }
 
-    private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks) {
+    /** A loop also reports that it drains while it starts, which is when most roots first hear from it. */
+private static boolean isDraining(NodeModel node, long nowNanos) {
+return node.getMember().getDraining() || (node.getLoad().getDraining() && nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS);
+}
+
+private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
         Penalty penalty = Penalty.NONE;
         if (node.isSuspect()) {
             penalty = Penalty.SILENT;
-        } else if (node.getLoad().getDraining() || node.getMember().getDraining()) {
+        } else if (isDraining(node, nowNanos)) {
             penalty = Penalty.DRAINING;
-        } else if (!node.isUsable()) {
+        } else if (node.isFailed()) {
             penalty = Penalty.STALLING;
         }
         for (PartTask task : earlierTasks) {

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.task;
 
+import io.shunt.protocol.CoordinatorRouting;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.Assignment;
@@ -204,7 +205,7 @@ public final class HealthMonitor {
         // A reply waits up to a tick here.
         long roundTripNanos = nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos);
         if (node.getMember().getRole() == NodeRole.COORDINATOR) {
-            recordLateness(node, sentNanos, roundTripNanos > getProbeTimeoutNanos(), nowNanos);
+            recordLateness(node, sentNanos, roundTripNanos > getProbeTimeoutNanos(node), nowNanos);
         } else {
             node.recordRoundTrip(roundTripNanos);
         }
@@ -225,11 +226,13 @@ public final class HealthMonitor {
         }
     }
 
-    private double getProbeTimeoutNanos() {
-        return config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos();
-    }
+    /** A full coordinator answers only after one or two long iterations of its event loop. */
+private double getProbeTimeoutNanos(NodeModel node) {
+boolean isFullCoordinator = node.getMember().getRole() == NodeRole.COORDINATOR && !CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
+return (isFullCoordinator ? 6 : 1) * config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos();
+}
 
-    /** Asks a node for its load and its tasks, unless a probe is unanswered. */
+/** Asks a node for its load and its tasks, unless a probe is unanswered. */
     void probe(NodeModel node, long nowNanos) {
         Link link = linkById.get(node.getId());
         if (link != null && !node.isSuspect() && probedLinks.add(link)) {
@@ -265,7 +268,7 @@ public final class HealthMonitor {
     public void checkProbes(long nowNanos) {
         for (Link link : List.copyOf(probedLinks)) {
 
-            if (nowNanos - link.contactedAtNanos > getProbeTimeoutNanos()) {
+            if (nowNanos - link.contactedAtNanos > getProbeTimeoutNanos(link.node)) {
                 suspicionCount.increment();
                 markSuspect(link.node, link.contactedAtNanos);
             }
