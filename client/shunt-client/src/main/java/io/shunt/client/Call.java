@@ -56,8 +56,9 @@ abstract class Call<T> {
         return context.getCoordinators().findConnectionFailure();
     }
 
-    String describeTimeout() {
-        return deadline.describeTimeout();
+    /** Returns {@code cause=NAME: TEXT}, for what the call was waiting for at its deadline. */
+    String describeDelay() {
+        return Deadline.CLIENT_DELAY;
     }
 
     final CompletableFuture<T> getFuture() {
@@ -142,7 +143,10 @@ abstract class Call<T> {
 
     final void expire() {
         Failure cause = findTimeoutCause();
-        failWithUnknownOutcome(cause != null ? cause : Failures.create(ErrorCode.DEADLINE_EXCEEDED, describeTimeout()));
+        failWithUnknownOutcome(
+                cause != null
+                        ? cause
+                        : Failures.create(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout(describeDelay())));
     }
 
     private void finish() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the calls of one client share: the table of attempts, the budget of resends and the coordinators. */
 final class CallContext {
-    static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client was closed");
+    static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=client: the client was closed");
 
     private static final double LATENCY_GAIN = 1.0 / 16;
     private static final long MAX_RESEND_BYTES = 256 << 20;
@@ -42,6 +42,7 @@ final class CallContext {
     private final long bufferLimitBytes;
 
     private final RetryBudget retryBudget = new RetryBudget();
+    private final StoreOutages storeOutages = new StoreOutages();
     /** Resends continue when no new calls come, so time refills their budget: one for each batch of calls. */
     private final RateLimiter resendLimiter =
             new RateLimiter(ClientEngine.BATCH_INTERVAL_NANOS, ClientEngine.MAX_BATCH_SIZE);
@@ -116,6 +117,10 @@ final class CallContext {
         waitingCalls.add(call);
     }
 
+    boolean isWaiting(RoutedCall<?> call) {
+        return waitingCalls.contains(call);
+    }
+
     void resumeWaitingCalls() {
         List<RoutedCall<?>> calls = List.copyOf(waitingCalls);
         waitingCalls.clear();
@@ -187,6 +192,10 @@ final class CallContext {
         screenLatencyNanos +=
                 (Math.min((double) latencyNanos, screenLatencyNanos + Timing.MIN_SILENCE_NANOS) - screenLatencyNanos)
                         * LATENCY_GAIN;
+    }
+
+    StoreOutages getStoreOutages() {
+        return storeOutages;
     }
 
     RetryBudget getRetryBudget() {

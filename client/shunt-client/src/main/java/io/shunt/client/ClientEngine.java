@@ -167,7 +167,7 @@ public final class ClientEngine implements Component {
         }
         if (submittedCallCount.get() + context.getActiveCallCount() >= MAX_PENDING_CALL_COUNT) {
             return CompletableFuture.failedFuture(new ShuntException(
-                    ErrorCode.OVERLOADED, "the client has pending_call_count=" + MAX_PENDING_CALL_COUNT));
+                    ErrorCode.OVERLOADED, "cause=client: the client has pending_call_count=" + MAX_PENDING_CALL_COUNT));
         }
         submittedCallCount.incrementAndGet();
         submittedCalls.add(call);

@@ -32,7 +32,7 @@ final class CoordinatorLink {
     }
 
     private final Peer peer;
-private final PeerLoad peerLoad;
+    private final PeerLoad peerLoad;
     private final Set<Attempt> attempts = new LinkedHashSet<>();
     private @Nullable Member member;
     private Connection connection = Connection.UNOPENED;
@@ -48,18 +48,18 @@ private final PeerLoad peerLoad;
     private long openedAtNanos;
 
     /** The newest {@code CoordinatorStatus.peer_load} on any link of a client. */
-static final class PeerLoad {
-private double load;
-private long reportedAtNanos;
+    static final class PeerLoad {
+        private double load;
+        private long reportedAtNanos;
 
-double getLoad(long nowNanos) {
-return nowNanos - reportedAtNanos < MAX_SILENCE_NANOS ? load : 0;
-}
-}
+        double getLoad(long nowNanos) {
+            return nowNanos - reportedAtNanos < MAX_SILENCE_NANOS ? load : 0;
+        }
+    }
 
-CoordinatorLink(Peer peer, PeerLoad peerLoad) {
-this.peer = peer;
-this.peerLoad = peerLoad;
+    CoordinatorLink(Peer peer, PeerLoad peerLoad) {
+        this.peer = peer;
+        this.peerLoad = peerLoad;
     }
 
     Peer getPeer() {
@@ -125,8 +125,8 @@ this.peerLoad = peerLoad;
         connection = Connection.CONNECTED;
         status = newStatus;
         statusNanos = nowNanos;
-peerLoad.load = newStatus.getPeerLoad();
-peerLoad.reportedAtNanos = nowNanos;
+        peerLoad.load = newStatus.getPeerLoad();
+        peerLoad.reportedAtNanos = nowNanos;
         refusal = null;
         if (delayNanos <= MAX_JITTER_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
@@ -162,9 +162,10 @@ peerLoad.reportedAtNanos = nowNanos;
     }
 
     /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. A full
- * one gets longer, because its delay explains a short silence, and diverted screens would overload its substitute too. */
-void markSilentIfUnheardSince(long sinceNanos, long nowNanos) {
-silent |= heardAtNanos < sinceNanos && (hasSpareCapacity(nowNanos) || nowNanos - statusNanos > Timing.MIN_BACKOFF_NANOS);
+     * one gets longer, because its delay explains a short silence, and diverted screens would overload its substitute too. */
+    void markSilentIfUnheardSince(long sinceNanos, long nowNanos) {
+        silent |= heardAtNanos < sinceNanos
+                && (hasSpareCapacity(nowNanos) || nowNanos - statusNanos > Timing.MIN_BACKOFF_NANOS);
     }
 
     Penalty getPenalty() {
@@ -191,23 +192,25 @@ silent |= heardAtNanos < sinceNanos && (hasSpareCapacity(nowNanos) || nowNanos -
     }
 
     /** Without a recent report, a coordinator is assumed to be as busy as most. */
-double estimateLoad(long nowNanos) {
-return nowNanos - statusNanos < MAX_SILENCE_NANOS ? status.getLoad() : peerLoad.getLoad(nowNanos);
-}
+    double estimateLoad(long nowNanos) {
+        return nowNanos - statusNanos < MAX_SILENCE_NANOS ? status.getLoad() : peerLoad.getLoad(nowNanos);
+    }
 
-boolean hasSpareCapacity(long nowNanos) {
-return CoordinatorRouting.hasSpareCapacity(estimateLoad(nowNanos));
-}
+    boolean hasSpareCapacity(long nowNanos) {
+        return CoordinatorRouting.hasSpareCapacity(estimateLoad(nowNanos));
+    }
 
-/** Returns whether this coordinator should get a copy of a call that {@code other} is late with, or has refused. */
-boolean canRelieve(CoordinatorLink other, long nowNanos) {
-double otherLoad = other.estimateLoad(nowNanos);
-boolean isOtherBusy = !other.silent && otherLoad > CoordinatorRouting.BUSY_LOAD && otherLoad <= CoordinatorRouting.STALLING_LOAD;
-// Copies from a busy coordinator are many, and each brings its group's writes.
-return isOtherBusy ? estimateLoad(nowNanos) < CoordinatorRouting.CALM_LOAD : hasSpareCapacity(nowNanos);
-}
+    /** Returns whether this coordinator should get a copy of a call that {@code other} is late with, or has refused. */
+    boolean canRelieve(CoordinatorLink other, long nowNanos) {
+        double otherLoad = other.estimateLoad(nowNanos);
+        boolean isOtherBusy = !other.silent
+                && otherLoad > CoordinatorRouting.BUSY_LOAD
+                && otherLoad <= CoordinatorRouting.STALLING_LOAD;
+        // Copies from a busy coordinator are many, and each brings its group's writes.
+        return isOtherBusy ? estimateLoad(nowNanos) < CoordinatorRouting.CALM_LOAD : hasSpareCapacity(nowNanos);
+    }
 
-/** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
+    /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
     void onSkipped(long nowNanos) {
         if (connection != Connection.UNOPENED && getPenalty() != Penalty.NONE) {
             refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);

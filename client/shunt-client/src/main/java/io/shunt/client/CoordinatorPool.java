@@ -33,7 +33,7 @@ final class CoordinatorPool implements Coordinators {
     private final Network network;
     private final List<String> seedAddresses;
     private final Router router;
-private final CoordinatorLink.PeerLoad peerLoad = new CoordinatorLink.PeerLoad();
+    private final CoordinatorLink.PeerLoad peerLoad = new CoordinatorLink.PeerLoad();
     private final Map<String, CoordinatorLink> linkByPeerId = new LinkedHashMap<>();
     private Cancellable refreshTimer = () -> {};
     private long topologyEpoch = -1;

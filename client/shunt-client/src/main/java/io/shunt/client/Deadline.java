@@ -6,6 +6,8 @@ import java.time.Duration;
 
 /** The time span of one call, on the event loop's clock. */
 record Deadline(long startNanos, long endNanos) {
+    static final String CLIENT_DELAY = "cause=client: the call waited in this client";
+
     private static final long MAX_TIMEOUT_NANOS = Duration.ofDays(1).toNanos();
 
     static Deadline after(long startNanos, Duration timeout) {
@@ -16,7 +18,7 @@ record Deadline(long startNanos, long endNanos) {
         return endNanos - startNanos;
     }
 
-    String describeTimeout() {
-        return "no answer within deadline_ms=" + NANOSECONDS.toMillis(getTimeoutNanos());
+    String describeTimeout(String cause) {
+        return cause + "; no answer within deadline_ms=" + NANOSECONDS.toMillis(getTimeoutNanos());
     }
 }

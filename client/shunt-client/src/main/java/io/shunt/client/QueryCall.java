@@ -156,12 +156,11 @@ abstract class QueryCall<T> extends OrderedCall<T> {
     }
 
     @Override
-    final String describeTimeout() {
-        return super.describeTimeout()
-                + (rerunCount > 0 && getRequest().getSweep().hasRecall()
-                        ? "; cause=version: the recall was rerun for rerun_count=%d newer rule versions, which allowOlderVersion avoids"
-                                .formatted(rerunCount)
-                        : "");
+    final String describeDelay() {
+        return rerunCount > 0 && getRequest().getSweep().hasRecall()
+                ? "cause=version: the recall was rerun for rerun_count=%d newer rule versions, which allowOlderVersion avoids"
+                        .formatted(rerunCount)
+                : super.describeDelay();
     }
 
     /** The running attempts continue, because they may have pinned the new version. */

@@ -123,12 +123,15 @@ abstract class RoutedCall<T> extends Call<T> {
     }
 
     final void onDisconnect(Attempt attempt) {
-// When many coordinators crash at once, a retry can leave before the client knows that its connection is lost too.
-if (nanoTime() - attempt.getStartNanos() < MAX_JITTER_NANOS && attemptCount > 1 && attemptCount < 4 * MAX_RETRY_COUNT) {
-context.removeAttempt(attempt);
-} else {
-removeFailedAttempt(attempt);
-}
+        // When many coordinators crash at once, a retry can leave before the client knows that its connection is lost
+        // too.
+        if (nanoTime() - attempt.getStartNanos() < MAX_JITTER_NANOS
+                && attemptCount > 1
+                && attemptCount < 4 * MAX_RETRY_COUNT) {
+            context.removeAttempt(attempt);
+        } else {
+            removeFailedAttempt(attempt);
+        }
         if (hasRunningAttempt()) {
             return;
         }
@@ -137,7 +140,8 @@ removeFailedAttempt(attempt);
         } else {
             failWithUnknownOutcome(Failures.create(
                     ErrorCode.DEADLINE_EXCEEDED,
-                    "the connection to coordinator=" + attempt.getLink().getId() + " was lost"));
+                    "cause=connection: the connection to coordinator="
+                            + attempt.getLink().getId() + " was lost"));
         }
     }
 
@@ -246,8 +250,15 @@ removeFailedAttempt(attempt);
     }
 
     @Override
-    String describeTimeout() {
-        return super.describeTimeout() + ", after attempt_count=" + attemptCount;
+    String describeDelay() {
+        if (attempts.isEmpty()) {
+            return context.isWaiting(this) ? "cause=connection: no coordinator was connected" : super.describeDelay();
+        }
+        Attempt attempt = attempts.getLast();
+        return (attempt.getLink().getHeardAtNanos() > (attempt.getStartNanos() + nanoTime()) / 2
+                        ? "cause=queue: coordinator=%s was responsive, after attempt_count=%d"
+                        : "cause=silence: coordinator=%s was silent, after attempt_count=%d")
+                .formatted(attempt.getLink().getId(), attemptCount);
     }
 
     /** Makes later calls avoid the coordinators that have sent nothing in the later half of this call's wait. */
@@ -306,7 +317,8 @@ removeFailedAttempt(attempt);
                 && deadline.endNanos() - nanoTime() >= MAX_JITTER_NANOS;
         CoordinatorLink link = isAllowed ? context.getCoordinators().select(this) : null;
         if (link == null
-                || (reason != AttemptReason.UNAVAILABLE && !link.canRelieve(attempts.getLast().getLink(), nanoTime()))
+                || (reason != AttemptReason.UNAVAILABLE
+                        && !link.canRelieve(attempts.getLast().getLink(), nanoTime()))
                 || (request.hasScreen()
                         && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
             return false;

@@ -45,6 +45,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         context.getRetryBudget().recordSuccess(Math.max(0, usefulRetryCount));
         StoreOutcome earlyOutcome = attempt.getAssembler().findStoreOutcome();
         if (summary.getStored() || (earlyOutcome != null && !earlyOutcome.hasFailure())) {
+            context.getStoreOutages().recordConfirmation(getStation());
             attempt.stop();
             cancelAttempts();
             release();

@@ -376,7 +376,7 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private static ShuntException createTimeoutException(Deadline deadline) {
-        return new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout());
+        return new ShuntException(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout(Deadline.CLIENT_DELAY));
     }
 
     private void completeWithRules(CompletableFuture<RuleSet> outcome, CatalogRequest request, Deadline deadline) {

@@ -38,6 +38,7 @@ final class StoreCall extends RoutedCall<Void> {
 
     private long backoffNanos;
     private boolean holdsReservation;
+    private boolean hasResent;
 
     /** Extends each wait, and doubles with each unanswered copy, which a slow link may still be carrying. */
     private long transferBackoffNanos;
@@ -79,7 +80,8 @@ final class StoreCall extends RoutedCall<Void> {
         holdsReservation = context.tryReserveResend(estimateHeapBytes());
         if (!holdsReservation) {
             attempt.stop();
-            fail(Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the client's buffer of unconfirmed scans is full"));
+            fail(Failures.create(
+                    ErrorCode.OUTCOME_UNKNOWN, "cause=client: the client's buffer of unconfirmed scans is full"));
         } else if (failure != null) {
             onAttemptStarted();
             onFailure(attempt, failure);
@@ -118,6 +120,7 @@ final class StoreCall extends RoutedCall<Void> {
             onFailure(attempt, message.getStoreOutcome().getFailure());
         } else if (message.hasStoreOutcome() || message.getResponse().getStored()) {
             attempt.stop();
+            context.getStoreOutages().recordConfirmation(getStation());
             succeed(null);
         }
     }
@@ -199,9 +202,17 @@ final class StoreCall extends RoutedCall<Void> {
 
     @Override
     boolean tryHedge() {
-        if (!canAttempt() || (hasRunningAttempt() && isEveryLinkCongested()) || !context.tryAcquireResend()) {
+        if (hasResent) {
+            hasResent = false;
+            context.getStoreOutages().recordFailedResend(getStation(), nanoTime());
+        }
+        if (!canAttempt()
+                || (hasRunningAttempt() && isEveryLinkCongested())
+                || (isInBackground() && !context.getStoreOutages().tryAcquireResend(getStation(), nanoTime()))
+                || !context.tryAcquireResend()) {
             return false;
         }
+        hasResent = true;
         if (hasRunningAttempt()) {
             long maxNanos = Math.min(MAX_TRANSFER_SLOWDOWN * estimateTransferNanos(), Limits.MAX_DEADLINE.toNanos());
             transferBackoffNanos = Math.min(maxNanos, Math.max(2 * transferBackoffNanos, estimateTransferNanos()));
@@ -210,6 +221,11 @@ final class StoreCall extends RoutedCall<Void> {
         getAttempts().forEach(Attempt::stop);
         dispatch(AttemptReason.RESEND);
         return true;
+    }
+
+    /** Returns whether the verdicts have been delivered, so that no caller waits for this write. */
+    private boolean isInBackground() {
+        return continuesScreen && (screen == null || screen.isFinished());
     }
 
     private boolean isEveryLinkCongested() {

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -288,6 +289,36 @@ class FailoverTest {
 
         assertThat(cluster.waitFor(future)).isEqualTo(8);
         assertThat(future).isCompleted();
+    }
+
+    @Test
+    void failsOverWhenMostCoordinatorsCrashOneAfterAnother() {
+        cluster.setHandler(exchange -> {
+            if (cluster.exchanges.size() <= 5) {
+                cluster.runAfter(1, exchange.getCoordinator().node::crash);
+            }
+            exchange.answer();
+        });
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(future).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, cause=silence", "false, cause=queue"})
+    void namesTheCauseOfItsOwnTimeout(boolean isPaused, String expectedCause) {
+        cluster.setHandler(exchange -> exchange.answerAfter(1_000));
+        if (isPaused) {
+            cluster.coordinators.forEach(
+                    coordinator -> coordinator.node.getLoop().pause());
+        }
+
+        var future = cluster.sweep();
+        cluster.waitFor(future);
+
+        assertThat(future.exceptionNow()).hasMessageStartingWith(expectedCause);
     }
 
     @Test

@@ -91,6 +91,32 @@ class RoutingTest {
     }
 
     @Test
+    void sendsNoHedgesFromBusyHomesToSubstitutesThatAreBusyToo() {
+        cluster.coordinators.forEach(coordinator -> coordinator.baseLoad = 0.8f);
+        cluster.runScreens(60, index -> index % 6);
+        cluster.get(0).handler = exchange -> exchange.answerAfter(120);
+
+        cluster.runScreens(600, index -> index % 6);
+        assertThat(cluster.countAttempts("hedge")).isZero();
+
+        cluster.coordinators.subList(1, 6).forEach(coordinator -> coordinator.baseLoad = 0.3f);
+        cluster.runScreens(600, index -> index % 6);
+        assertThat(cluster.countAttempts("hedge")).isPositive();
+    }
+
+    @Test
+    void takesTheMedianLoadForThatOfASubstituteFromWhichItHasNotHeard() {
+        cluster.peerLoad = 1;
+        cluster.coordinators.forEach(coordinator -> coordinator.baseLoad = 1);
+        cluster.runScreens(2_000, _ -> 0);
+        cluster.get(0).handler = exchange -> exchange.answerAfter(120);
+
+        cluster.runScreens(600, _ -> 0);
+
+        assertThat(cluster.get(0).exchanges).hasSize(2_600);
+    }
+
+    @Test
     void connectsToFewCoordinatorsOfALargeFleetAndToMoreAsThoseFail() {
         var large = new TestCluster(48);
         large.runScreens(2_000, _ -> 0);

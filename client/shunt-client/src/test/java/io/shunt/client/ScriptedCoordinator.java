@@ -175,6 +175,7 @@ final class ScriptedCoordinator implements Component {
             message.setStatus(CoordinatorStatus.newBuilder()
                     .setDraining(!acceptingQueries)
                     .setLoad(computeLoad())
+                    .setPeerLoad(cluster.peerLoad)
                     .setMovesVersion(cluster.moves.getVersion())
                     .setTopologyEpoch(cluster.topology.getEpoch()));
             client.send(Envelope.newBuilder().setClient(message).build());

@@ -82,7 +82,7 @@ class ShuntClientTest {
             future = client.discover(TIMEOUT);
         }
 
-        assertThat(future.exceptionNow()).hasMessage("the client was closed");
+        assertThat(future.exceptionNow()).hasMessage("cause=client: the client was closed");
     }
 
     @Test

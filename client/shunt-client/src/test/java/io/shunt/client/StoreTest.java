@@ -8,8 +8,8 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Response;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -55,7 +55,7 @@ class StoreTest {
 
     /** A link that the screens fill to a third has room for two resends of each. */
     @Test
-    void knownIssueResendsManyTimesTheTrafficOfTheScreensDuringAStorageOutage() {
+    void resendsLittleDuringAStorageOutageAndEverythingAfterIt() {
         cluster.setHandler(exchange -> {
             if (exchange.request.hasScreen()) {
                 exchange.answerUnstored();
@@ -63,16 +63,22 @@ class StoreTest {
                 exchange.fail(ErrorCode.OUTCOME_UNKNOWN);
             }
         });
+        List<CompletableFuture<ScreenResult>> futures = new ArrayList<>();
         for (int index = 0; index < 300; index++) {
-            var _ = cluster.screen(0);
+            futures.add(cluster.screen(0));
             cluster.runFor(100);
         }
 
         long resendCount = cluster.exchanges.stream()
                 .filter(exchange -> exchange.request.hasStore())
                 .count();
-        KnownIssue.expectFailure(
-                "resendCount", () -> assertThat(resendCount).as("resendCount").isLessThanOrEqualTo(600));
+        assertThat(resendCount).isBetween(30L, 150L);
+
+        cluster.setHandler(Exchange::answer);
+        cluster.runFor(10_000);
+        assertThat(futures)
+                .allSatisfy(
+                        future -> assertThat(future.resultNow().storeOutcome()).isCompleted());
     }
 
     @Test
@@ -229,7 +235,7 @@ class StoreTest {
         cluster.runFor(1);
 
         assertThat(getErrorCode(answered.resultNow().storeOutcome())).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-        assertThat(running.exceptionNow()).hasMessage("the client was closed");
-        assertThat(cluster.sweep().exceptionNow()).hasMessage("the client was closed");
+        assertThat(running.exceptionNow()).hasMessage("cause=client: the client was closed");
+        assertThat(cluster.sweep().exceptionNow()).hasMessage("cause=client: the client was closed");
     }
 }

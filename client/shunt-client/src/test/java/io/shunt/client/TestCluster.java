@@ -43,6 +43,7 @@ final class TestCluster {
     final ShuntClient client;
     ClusterState topology = ClusterState.getDefaultInstance();
     GroupMoves moves = GroupMoves.getDefaultInstance();
+    float peerLoad;
     long ruleVersion = 1;
     LongSupplier clockOffsetNanos = () -> 0;
 

@@ -255,7 +255,7 @@ final class RequestForwarder {
             if (responseBytes > BlobTransfers.MAX_INLINE_BYTES && totalBytes > MAX_RESPONSE_BYTES) {
                 finish(createFailure(
                         ErrorCode.OVERLOADED,
-                        "reads of the rules on this coordinator need %d bytes, expected at most %d"
+                        "cause=memory: reads of the rules on this coordinator need %d bytes, expected at most %d"
                                 .formatted(totalBytes, MAX_RESPONSE_BYTES)));
                 return;
             }
@@ -318,13 +318,14 @@ final class RequestForwarder {
             if (isSent && CatalogCodec.isWrite(request)) {
                 finish(createFailure(
                         ErrorCode.OUTCOME_UNKNOWN,
-                        "the catalog did not confirm the change in time, and it may still take effect"));
+                        "cause=catalog: the catalog did not confirm the change in time, and it may still take effect"));
             } else if (isAccepted) {
                 finish(createFailure(
                         ErrorCode.DEADLINE_EXCEEDED, "cause=pin: " + replicaId + " was still reading the rules"));
             } else if (isOverloaded) {
                 finish(createFailure(
-                        ErrorCode.OVERLOADED, "the catalog replicas are busy with other reads of the rules"));
+                        ErrorCode.OVERLOADED,
+                        "cause=catalog: the catalog replicas are busy with other reads of the rules"));
             } else {
                 finish(createFailure(
                         ErrorCode.CATALOG_UNAVAILABLE, "no majority of catalog replicas answered in time"));

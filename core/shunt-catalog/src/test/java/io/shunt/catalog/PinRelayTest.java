@@ -82,6 +82,19 @@ class PinRelayTest {
     }
 
     @Test
+    void staysWithALateParentWhoseSubstitutesAreDown() {
+        pinRepeatedly();
+        cluster.clientById.keySet().stream()
+                .filter(id -> !id.matches("coordinator-(0|8|64)"))
+                .forEach(id -> cluster.nodeById.get(id).powerOff());
+        cluster.getLoop("coordinator-8").pause();
+        cluster.scheduler.schedule(MILLISECONDS.toNanos(13), cluster.getLoop("coordinator-8")::resume);
+        cluster.pin(LEAF_ID);
+
+        assertThat(pinRepeatedly()).isLessThan(Duration.ofMillis(12));
+    }
+
+    @Test
     void pinsWithoutAnyOtherCoordinator() {
         cluster.upsert("first");
         cluster.clientById.keySet().stream()

@@ -26,6 +26,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
@@ -111,6 +112,17 @@ public final class Coordinator implements Component {
         }
         boolean connecting = loop.nanoTime() - startedAtNanos < MAX_CONNECT_NANOS && engine.hasUnreachedWorker();
         return connecting ? "connecting to the workers" : null;
+    }
+
+    /** Returns why a load balancer should avoid this coordinator although it serves, or null. */
+    public @Nullable String getAvoidanceReason() {
+        return engine.isOutlier() ? "far slower than the other coordinators" : null;
+    }
+
+    /** Returns the URL of the coordinator that runs the screens of {@code station}, or null if that is unknown. */
+    public @Nullable String findHomeUrl(String station) {
+        Member home = engine.findHome(station);
+        return home == null || home.getHttpUrl().isEmpty() ? null : home.getHttpUrl();
     }
 
     /** Tells clients to use other coordinators, and runs {@code onIdle} when no query is running. */

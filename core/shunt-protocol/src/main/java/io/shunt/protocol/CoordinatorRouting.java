@@ -16,15 +16,15 @@ public final class CoordinatorRouting {
     public static final double STALLING_LOAD = 1.5;
 
     /** Above this load, the balancer moves groups off a loop. */
-public static final double BUSY_LOAD = 0.65;
+    public static final double BUSY_LOAD = 0.65;
 
-/** Below this load, a loop can take a further group without becoming busy. */
-public static final double CALM_LOAD = 0.45;
+    /** Below this load, a loop can take a further group without becoming busy. */
+    public static final double CALM_LOAD = 0.45;
 
-/** A loop's measured load approaches 1 only slowly, and its delay grows well before. */
-private static final double FULL_LOAD = 0.9;
+    /** A loop's measured load approaches 1 only slowly, and its delay grows well before. */
+    private static final double FULL_LOAD = 0.9;
 
-/** A choice ends after this many loops that answer, so that an overload does not spread a group over the fleet. */
+    /** A choice ends after this many loops that answer, so that an overload does not spread a group over the fleet. */
     private static final int MAX_LIVE_CANDIDATE_COUNT = 4;
 
     /** What a caller knows against a loop, mildest first. */

@@ -1,6 +1,5 @@
 package io.shunt.query;
 
-import io.shunt.query.admission.OverloadController;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -31,6 +30,7 @@ import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.admission.InputShedder;
 import io.shunt.query.admission.LoadMeter;
 import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.admission.OverloadController;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.assignment.AssignmentTracker;
 import io.shunt.query.cost.CostModel;
@@ -91,7 +91,7 @@ public final class QueryEngine implements Component {
     private final Batcher batcher;
     private final LoadMeter loadMeter;
     private final InputShedder shedder;
-private final OverloadController overload;
+    private final OverloadController overload;
     private final MemoryBudget memory;
     private final Supplier<CoordinatorStatus> statusSource = this::getStatus;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
@@ -152,7 +152,7 @@ private final OverloadController overload;
         batcher = new Batcher(config, model, pins, writer);
         loadMeter = new LoadMeter(loop, config);
         shedder = new InputShedder(config);
-overload = new OverloadController(loop);
+        overload = new OverloadController(loop);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
@@ -174,6 +174,18 @@ overload = new OverloadController(loop);
 
     public Topology getTopology() {
         return assignments.getTopology();
+    }
+
+    /** Returns the live home of {@code station}, or null if the station is unknown. */
+    public @Nullable Member findHome(String station) {
+        return getTopology().findGroup(station) == null
+                ? null
+                : getTopology().findMember(router.selectHomeId(station, 0, loop.nanoTime()));
+    }
+
+    /** Returns whether this coordinator is far slower than its peers. */
+    public boolean isOutlier() {
+        return assignments.isOutlier();
     }
 
     public GroupMoves getGroupMoves() {
@@ -228,8 +240,9 @@ overload = new OverloadController(loop);
             shedder.checkWait(
                     request.arrivalNanos() - request.getSentNanos(),
                     request.getTimeoutNanos(),
-                    isPartitionedFromCatalog(), request.arrivalNanos());
-overload.admitRequest(request.message(), request.getTimeoutNanos(), request.arrivalNanos());
+                    isPartitionedFromCatalog(),
+                    request.arrivalNanos());
+            overload.admitRequest(request.message(), request.getTimeoutNanos(), request.arrivalNanos());
         } catch (ShuntException e) {
             queries.reportRefusal(request);
             throw e;
@@ -325,7 +338,7 @@ overload.admitRequest(request.message(), request.getTimeoutNanos(), request.arri
         scheduleTick();
 
         loadMeter.recordTick(lateNanos);
-overload.recordTick(lateNanos, nowNanos);
+        overload.recordTick(lateNanos, nowNanos);
         if (lateNanos > 2 * config.tickNanos) {
             tasks.recordOwnStall(lateNanos, nowNanos);
         }
@@ -369,7 +382,8 @@ overload.recordTick(lateNanos, nowNanos);
             loadMeter.setExternalLoad(Math.max(pinLoad, 2 * unusableShare * unusableShare));
             Member member = getTopology().findMember(context.nodeId());
             status = CoordinatorStatus.newBuilder()
-                    .setLoad((float) Math.max(loadMeter.getLoad(nowNanos), overload.isShedding(nowNanos) ? 1 : 0)).setPeerLoad(assignments.getPeerLoad())
+                    .setLoad((float) Math.max(loadMeter.getLoad(nowNanos), overload.isShedding(nowNanos) ? 1 : 0))
+                    .setPeerLoad(assignments.getPeerLoad())
                     .setDraining(draining
                             || !hasPinned()
                             || queries.getDecisionRecorder().isOverloaded()

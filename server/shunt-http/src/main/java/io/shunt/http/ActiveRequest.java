@@ -286,7 +286,8 @@ final class ActiveRequest {
                 });
         // The query's own check preceded the hand-off to this thread and the encoding of the first chunk.
         if (reply.deadlineNanos() != null && System.nanoTime() - reply.deadlineNanos() > 0) {
-            writeReply(Reply.ofError(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed before the result was sent"));
+            writeReply(Reply.ofError(
+                    ErrorCode.DEADLINE_EXCEEDED, "cause=transfer: the deadline passed before the result was sent"));
             return;
         }
         server.countResponse(reply.status());

@@ -38,6 +38,11 @@ public interface Backend {
         return CompletableFuture.allOf();
     }
 
+    /** Completes with the URL of the coordinator that runs the screens of {@code station}, if callers should use that. */
+    default CompletableFuture<Optional<String>> findHomeUrl(String station) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
     /** Returns how many event loops serve the requests. The server has an I/O thread for each. */
     default int getLoopCount() {
         return 1;

@@ -17,7 +17,7 @@ final class ByteBudget {
         if (reservedBytes > 0 && reservedBytes + byteCount > capacityBytes) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
-                    "large transfers hold reserved_bytes=%d of capacity_bytes=%d"
+                    "cause=memory: large transfers hold reserved_bytes=%d of capacity_bytes=%d"
                             .formatted(reservedBytes, capacityBytes));
         }
     }

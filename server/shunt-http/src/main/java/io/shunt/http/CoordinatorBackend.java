@@ -39,6 +39,7 @@ public final class CoordinatorBackend implements Backend, Component {
     private final MajorityCheck majorityCheck;
     private Function<Runnable, Cancellable> majorityProbe;
     private @Nullable ScreenForwarder forwarder;
+    private Function<String, @Nullable String> homeFinder = _ -> null;
     private OutcomeRecorder outcomeRecorder = OutcomeRecorder.NONE;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
 
@@ -73,6 +74,11 @@ public final class CoordinatorBackend implements Backend, Component {
         this.outcomeRecorder = outcomeRecorder;
     }
 
+    /** Must precede the start of the server. {@code homeFinder} runs on the event loop, and maps a station to a URL. */
+    public void setHomeFinder(Function<String, @Nullable String> homeFinder) {
+        this.homeFinder = homeFinder;
+    }
+
     /** Must precede the first topology. Without a forwarder, every screen runs on this coordinator. */
     public void setForwarder(ScreenForwarder forwarder) {
         this.forwarder = forwarder;
@@ -100,6 +106,11 @@ public final class CoordinatorBackend implements Backend, Component {
     public boolean lacksRole(ByteString tokenHash, TokenRole role) {
         Caller caller = callerByTokenHash.get(tokenHash);
         return caller == null || !caller.roles().contains(role);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findHomeUrl(String station) {
+        return CompletableFuture.supplyAsync(() -> Optional.ofNullable(homeFinder.apply(station)), loop::execute);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A screen or sweep as its caller sees it. It has an id from its headers on, so that every refusal can name it. */
 record HttpQuery(long id, boolean isSweep, long arrivalNanos, OutcomeRecorder recorder) {
     private static final Failure ABANDONED =
-            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the caller disconnected at its deadline");
+            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=client: the caller disconnected at its deadline");
 
     /** Returns null for any other kind of request. */
     static @Nullable HttpQuery createFor(HttpRequest head, long arrivalNanos, OutcomeRecorder recorder) {

@@ -39,6 +39,11 @@ public final class LoopBackends implements Backend {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findHomeUrl(String station) {
+        return threadBackend.get().findHomeUrl(station);
+    }
+
+    @Override
     public Executor getExecutor() {
         return task -> threadBackend.get().getExecutor().execute(task);
     }

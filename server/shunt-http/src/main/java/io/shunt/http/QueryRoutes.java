@@ -14,6 +14,8 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class QueryRoutes {
     static final String SWEEP_PATH = "/v1/sweep";
     static final String RECALL_PATH = "/v1/recall";
 
+    private static final String HOME_HEADER = "Shunt-Home";
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
@@ -44,6 +47,9 @@ final class QueryRoutes {
     private static CompletableFuture<Reply> screenScans(Exchange exchange, Backend backend) {
         ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ true));
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
+        CompletableFuture<Optional<String>> homeUrl = request.scans().isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : backend.findHomeUrl(request.scans().getFirst().station());
         return exchange.call(client -> client.screen(request, exchange.getArrivalNanos(), exchange.getQueryId()))
                 .thenCompose(screened -> {
                     Reply reply = createReply(screened.result(), screened.stored(), deadlineNanos);
@@ -51,7 +57,11 @@ final class QueryRoutes {
                             ? CompletableFuture.completedFuture(reply)
                             : backend.keepUnconfirmedScans(request.scans(), screened.storeOutcome(), deadlineNanos)
                                     .thenApply(_ -> reply);
-                });
+                })
+                .thenCombine(
+                        homeUrl,
+                        (reply, url) -> url.map(value -> reply.withHeaders(Map.of(HOME_HEADER, value)))
+                                .orElse(reply));
     }
 
     private static CompletableFuture<Reply> sweepScans(Exchange exchange) {
@@ -72,7 +82,8 @@ final class QueryRoutes {
         ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ false));
         Duration remaining = request.deadline().minusNanos(System.nanoTime() - exchange.getArrivalNanos());
         if (!remaining.isPositive()) {
-            throw new ShuntException(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed while the request was read");
+            throw new ShuntException(
+                    ErrorCode.DEADLINE_EXCEEDED, "cause=transfer: the deadline passed while the request was read");
         }
         return exchange.call(client -> client.store(request.scans(), remaining))
                 .thenApply(_ -> Reply.ofObject(json -> json.writeBooleanProperty("stored", true)));

@@ -162,7 +162,7 @@ final class RuleRoutes {
             if (exchange.isAbandoned() || System.nanoTime() - deadlineNanos > 0) {
                 throw new ShuntException(
                         ErrorCode.DEADLINE_EXCEEDED,
-                        "the search did not finish within %d s; use a shorter text"
+                        "cause=coordinator: the search did not finish within %d s; use a shorter text"
                                 .formatted(Limits.MAX_DEADLINE.toSeconds()));
             }
             if (search.test(CatalogCodec.decodeRule(record))) {
@@ -237,7 +237,8 @@ final class RuleRoutes {
         Thread.startVirtualThread(() -> {
             try {
                 if (!versionPermits.tryAcquire(versionCount, TIMEOUT.toNanos(), NANOSECONDS)) {
-                    throw new ShuntException(ErrorCode.OVERLOADED, "other reads of the rules are in progress");
+                    throw new ShuntException(
+                            ErrorCode.OVERLOADED, "cause=coordinator: other reads of the rules are in progress");
                 }
                 try {
                     // A search or a diff never yields, so on a virtual thread it would block every other one, and their

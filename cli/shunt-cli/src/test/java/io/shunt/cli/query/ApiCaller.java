@@ -9,6 +9,7 @@ import io.shunt.protocol.Topology;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -29,7 +30,7 @@ final class ApiCaller {
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
     private static final String JSON_SCHEMA_POINTER = "/content/application~1json/schema";
 
-    record Outcome(int status, JsonNode body) {
+    record Outcome(int status, JsonNode body, HttpHeaders headers) {
         JsonNode assertSuccess() {
             assertThat(status).as("status with body=%s", body).isEqualTo(200);
             return body;
@@ -121,7 +122,7 @@ final class ApiCaller {
         if (response.statusCode() == 429 || response.statusCode() == 503) {
             assertThat(response.headers().firstValue("Retry-After")).isPresent();
         }
-        return new Outcome(response.statusCode(), body);
+        return new Outcome(response.statusCode(), body, response.headers());
     }
 
     private HttpResponse<String> send(String target, String body) {

@@ -79,6 +79,21 @@ class HttpContractIT {
     }
 
     @Test
+    void everyCoordinatorNamesTheHomeThatRanAScreen() {
+        String body =
+                "{\"deadline_ms\": 10000, \"explain\": true, \"scans\": [%s]}".formatted(formatScan(77, "home", ""));
+
+        TestCluster.waitUntilAsserted(() -> {
+            for (ApiCaller caller : List.of(api, otherApi)) {
+                ApiCaller.Outcome outcome = caller.post("/v1/screen", body);
+                String homeId =
+                        outcome.assertSuccess().at("/explain/coordinator").asString();
+                assertThat(outcome.headers().firstValue("Shunt-Home")).contains(ApiCaller.getBaseUrl(CLUSTER, homeId));
+            }
+        });
+    }
+
+    @Test
     void listsOneVerdictForEachDistinctRowInRequestOrder() {
         String blocked = formatScan(1, "b", ", \"hs_code\": \"0507.10\", \"origin\": \"GB\", \"weight_g\": 1000");
         String sameInstant = blocked.replace(

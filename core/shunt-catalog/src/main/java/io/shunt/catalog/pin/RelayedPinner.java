@@ -104,6 +104,8 @@ public final class RelayedPinner {
             boolean isFirstAnswer = !rounds.isEmpty() && rounds.getFirst().sequence() <= reply.getSequence();
             if (isFirstAnswer) {
                 hedgeDelay.recordLatency(loop.nanoTime() - rounds.getFirst().startNanos());
+                // A relay that was only late is better than its substitute, which may be down.
+                relayIndex = senderIndex;
             }
             if (senderIndex == 0
                     && reply.getSequence() == probeSequence

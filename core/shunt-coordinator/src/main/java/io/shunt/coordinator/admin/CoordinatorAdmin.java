@@ -173,7 +173,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                 .schedule(
                         timeoutNanos,
                         () -> response.completeExceptionally(new ShuntException(
-                                ErrorCode.DEADLINE_EXCEEDED, "the nodes' reports were not collected in time")));
+                                ErrorCode.DEADLINE_EXCEEDED,
+                                "cause=silence: the nodes' reports were not collected in time")));
         waitingRequestCount++;
         var _ = shared.whenComplete((_, _) -> waitingRequestCount--);
         var _ = response.whenComplete((value, error) -> {
@@ -199,7 +200,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         }
         if (waitingRequestCount == MAX_WAITING_REQUEST_COUNT) {
             throw new ShuntException(
-                    ErrorCode.OVERLOADED, waitingRequestCount + " status, metrics and trace requests are waiting");
+                    ErrorCode.OVERLOADED,
+                    "cause=coordinator: " + waitingRequestCount + " status, metrics and trace requests are waiting");
         }
     }
 

@@ -64,7 +64,8 @@ final class DecisionCollector {
                     "parcel has length=%d, expected 1 to %d".formatted(parcelLength, Limits.MAX_SCAN_FIELD_LENGTH));
         }
         if (lookups.size() == MAX_LOOKUP_COUNT) {
-            throw new ShuntException(ErrorCode.OVERLOADED, lookups.size() + " decision searches are running");
+            throw new ShuntException(
+                    ErrorCode.OVERLOADED, "cause=coordinator: " + lookups.size() + " decision searches are running");
         }
         Lookup lookup = new Lookup(request, coordinators, removals, timeoutNanos, onResponse);
         lookups.add(lookup);

@@ -32,7 +32,7 @@ public final class RequestRates {
         if (!limiter.tryAcquire(nowNanos)) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
-                    "the token is past the limit of " + requestsPerSecond + " requests per second");
+                    "cause=rate_limit: the token is past the limit of " + requestsPerSecond + " requests per second");
         }
     }
 }

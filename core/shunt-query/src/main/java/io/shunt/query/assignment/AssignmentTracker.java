@@ -53,7 +53,7 @@ public final class AssignmentTracker {
     private Cancellable timer = () -> {};
     private long countedSinceNanos;
     private LoadPoll lastPoll = LoadPoll.getDefaultInstance();
-private long polledAtNanos;
+    private long polledAtNanos;
 
     /** {@code measureLoad} returns a report with this loop's load and availability. */
     public AssignmentTracker(NodeContext context, Supplier<LoadReport.Builder> measureLoad) {
@@ -74,16 +74,16 @@ private long polledAtNanos;
     /** Returns whether the balancer has lately found this loop far slower than its peers. */
     public boolean isOutlier() {
         return getRecentPoll().getIsOutlier();
-}
+    }
 
-/** Returns the median load of the loops, or 0 if it is unknown. */
-public float getPeerLoad() {
-return getRecentPoll().getPeerLoad();
-}
+    /** Returns the median load of the loops, or 0 if it is unknown. */
+    public float getPeerLoad() {
+        return getRecentPoll().getPeerLoad();
+    }
 
-private LoadPoll getRecentPoll() {
-return loop.nanoTime() - polledAtNanos < 4 * getPollIntervalNanos() ? lastPoll : LoadPoll.getDefaultInstance();
-}
+    private LoadPoll getRecentPoll() {
+        return loop.nanoTime() - polledAtNanos < 4 * getPollIntervalNanos() ? lastPoll : LoadPoll.getDefaultInstance();
+    }
 
     public void onTopology(Topology newTopology) {
         topology = newTopology;
@@ -128,12 +128,12 @@ return loop.nanoTime() - polledAtNanos < 4 * getPollIntervalNanos() ? lastPoll :
     }
 
     private void recordPoll(LoadPoll poll) {
-adoptMoves(poll.getMoves());
-lastPoll = poll;
-polledAtNanos = loop.nanoTime();
-}
+        adoptMoves(poll.getMoves());
+        lastPoll = poll;
+        polledAtNanos = loop.nanoTime();
+    }
 
-private void adoptMoves(GroupMoves moves) {
+    private void adoptMoves(GroupMoves moves) {
         if (moves.getVersion() > assignment.getMoves().getVersion()) {
             assignment = assignment.withMoves(moves);
         }
@@ -174,12 +174,17 @@ private void adoptMoves(GroupMoves moves) {
     private void pollLoops() {
         long nowNanos = loop.nanoTime();
         for (Member member : assignment.getLoops()) {
-            LoadPoll poll = LoadPoll.newBuilder().setRank(rankByLoopId.getOrDefault(context.nodeId(), 0)).setMoves(assignment.getMoves()).setIsOutlier(balancer.isOutlier(member.getId(), nowNanos)).setPeerLoad((float) balancer.getMedianLoad()).build();
-if (member.getId().equals(context.nodeId())) {
-recordPoll(poll);
-recordReport(createReport().build());
-} else {
-sendMessage(
+            LoadPoll poll = LoadPoll.newBuilder()
+                    .setRank(rankByLoopId.getOrDefault(context.nodeId(), 0))
+                    .setMoves(assignment.getMoves())
+                    .setIsOutlier(balancer.isOutlier(member.getId(), nowNanos))
+                    .setPeerLoad((float) balancer.getMedianLoad())
+                    .build();
+            if (member.getId().equals(context.nodeId())) {
+                recordPoll(poll);
+                recordReport(createReport().build());
+            } else {
+                sendMessage(
                         context.network().getPeer(member.getId()),
                         ExecutionMessage.newBuilder().setLoadPoll(poll));
             }

@@ -1,16 +1,20 @@
 package io.shunt.query.assignment;
 
-import static io.shunt.protocol.CoordinatorRouting.CALM_LOAD;
 import static io.shunt.protocol.CoordinatorRouting.BUSY_LOAD;
+import static io.shunt.protocol.CoordinatorRouting.CALM_LOAD;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.shunt.protocol.Assignment;
 import io.shunt.protocol.CoordinatorRouting;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.GroupMove;
 import io.shunt.protocol.wire.LoadReport;
 import io.shunt.protocol.wire.Member;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,18 +34,18 @@ final class GroupBalancer {
     /** A group stays for this long, because each move costs it the results that its home holds. */
     private static final long MIN_STAY_NANOS = SECONDS.toNanos(2);
 
-    /** At most this share of the loops are outliers, so that an overload cannot make a load balancer remove them all. */
+    /** At most this share of the machines are outliers, so that an overload cannot make a load balancer remove them all. */
     private static final double MAX_OUTLIER_SHARE = 1.0 / 3;
 
     private final Map<String, LoopLoad> loadByLoopId = new LinkedHashMap<>();
     private final Map<Integer, Long> settledAtNanosByGroupId = new HashMap<>();
-private double medianLoad;
+    private double medianLoad;
 
     double getMedianLoad() {
-return medianLoad;
-}
+        return medianLoad;
+    }
 
-void recordReport(Member loop, LoadReport report, long nowNanos) {
+    void recordReport(Member loop, LoadReport report, long nowNanos) {
         loadByLoopId.computeIfAbsent(loop.getId(), _ -> new LoopLoad(loop)).recordReport(report, nowNanos);
     }
 
@@ -61,8 +65,8 @@ void recordReport(Member loop, LoadReport report, long nowNanos) {
             }
         }
         double[] loads = loops.stream().mapToDouble(LoopLoad::getLoad).sorted().toArray();
-medianLoad = loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];
-if (loops.size() < 2) {
+        medianLoad = loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];
+        if (loops.size() < 2) {
             return assignment.getMoves().getMovesList();
         }
         markOutliers(loops, nowNanos);
@@ -71,16 +75,21 @@ if (loops.size() < 2) {
         return moves;
     }
 
+    /** A machine is an outlier if all its loops are full while most loops are calm. */
     private void markOutliers(List<LoopLoad> loops, long nowNanos) {
-long outlierCount = loops.stream()
-                .filter(loop -> loop.quarantine.isRunning(nowNanos))
+        Collection<List<LoopLoad>> machines = loops.stream()
+                .collect(groupingBy(loop -> LoopIds.getNodeId(loop.member.getId()), LinkedHashMap::new, toList()))
+                .values();
+        long outlierCount = machines.stream()
+                .filter(machine -> machine.getFirst().quarantine.isRunning(nowNanos))
                 .count();
-        for (LoopLoad loop : loops) {
+        for (List<LoopLoad> machine : machines) {
             if (medianLoad < CALM_LOAD
-                    && !CoordinatorRouting.hasSpareCapacity(loop.getLastingLoad())
-                    && !loop.quarantine.isRunning(nowNanos)
-                    && ++outlierCount <= MAX_OUTLIER_SHARE * loops.size()) {
-                loop.quarantine.start(nowNanos);
+                    && machine.stream()
+                            .noneMatch(loop -> CoordinatorRouting.hasSpareCapacity(loop.getLastingLoad())
+                                    || loop.quarantine.isRunning(nowNanos))
+                    && ++outlierCount <= MAX_OUTLIER_SHARE * machines.size()) {
+                machine.forEach(loop -> loop.quarantine.start(nowNanos));
             }
         }
     }

@@ -80,10 +80,10 @@ final class LoopLoad {
     }
 
     double getLoad() {
-return report.getLoad();
-}
+        return report.getLoad();
+    }
 
-/** Returns the lower of the last two loads, since one can be the backlog of a pause. */
+    /** Returns the lower of the last two loads, since one can be the backlog of a pause. */
     double getLastingLoad() {
         return Math.min(previousLoad, report.getLoad()) + addedLoad;
     }

@@ -122,11 +122,11 @@ public final class NodeModel {
     }
 
     /** Returns whether the node is silent or stalls. */
-public boolean isFailed() {
-return failedSinceNanos >= 0;
-}
+    public boolean isFailed() {
+        return failedSinceNanos >= 0;
+    }
 
-public boolean isUsable() {
+    public boolean isUsable() {
         return isHealthy() && (isDrainIgnored || !member.getDraining());
     }
 

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 public abstract class QueryExecution implements EndedQuery {
     private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
     private static final Failure CANCELLED =
-            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the client cancelled the request");
+            Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=client: the client cancelled the request");
     /** A query with a distant deadline is still refused promptly when the catalog has no majority. */
     private static final long MAX_PIN_WAIT_NANOS = SECONDS.toNanos(2);
 

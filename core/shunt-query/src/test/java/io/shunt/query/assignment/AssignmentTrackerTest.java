@@ -1,9 +1,9 @@
 package io.shunt.query.assignment;
 
-import io.shunt.protocol.CoordinatorRouting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.Assignment;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;

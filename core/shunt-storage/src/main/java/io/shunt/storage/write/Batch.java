@@ -163,7 +163,7 @@ final class Batch {
         for (Part part : parts) {
             if (part.write.isOverdue(nowNanos) && !part.isDone()) {
                 part.write.endWithUnknownOutcome(
-                        "%d replicas of group %d acknowledged the scans before the timeout, expected write_quorum=%d"
+                        "cause=quorum: %d replicas of group %d acknowledged the scans before the timeout, expected write_quorum=%d"
                                 .formatted(
                                         Integer.bitCount(acknowledgingReplicas & ~part.refusingReplicas),
                                         group.getId(),

@@ -327,7 +327,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         if (pendingBytes + writeBytes > MAX_PENDING_BYTES) {
             return Failures.create(
                     ErrorCode.OVERLOADED,
-                    "%d bytes of scans await confirmation, and the limit is %d"
+                    "cause=memory: %d bytes of scans await confirmation, and the limit is %d"
                             .formatted(pendingBytes, MAX_PENDING_BYTES));
         }
         return scans.stream()
@@ -336,7 +336,7 @@ public final class QuorumWriter implements Component, ScanWriter {
                 .findFirst()
                 .map(station -> Failures.create(
                         ErrorCode.OVERLOADED,
-                        "%d bytes of scans await confirmation, and the replicas of station=%s are not confirming writes"
+                        "cause=quorum: %d bytes of scans await confirmation, and the replicas of station=%s are not confirming writes"
                                 .formatted(pendingBytes, station)))
                 .orElse(null);
     }

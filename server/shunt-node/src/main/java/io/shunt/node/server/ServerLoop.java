@@ -83,7 +83,12 @@ final class ServerLoop implements AutoCloseable {
 
     private CoordinatorBackend addHttpBackend(Coordinator coordinator) {
         var backend = new CoordinatorBackend(
-                loop, metrics, coordinator, getTokenLease()::isTokenKnown, assembly::getUnreadyReason);
+                loop,
+                metrics,
+                coordinator,
+                getTokenLease()::isTokenKnown,
+                () -> Optional.ofNullable(assembly.getUnreadyReason()).orElse(coordinator.getAvoidanceReason()));
+        backend.setHomeFinder(coordinator::findHomeUrl);
         backend.setForwarder(assembly.add(new ScreenForwarder(context, coordinator)));
         backend.setMajorityProbe(coordinator::confirmMajority);
         backend.setOutcomeRecorder(

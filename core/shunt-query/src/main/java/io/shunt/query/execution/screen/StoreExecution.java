@@ -67,7 +67,9 @@ public final class StoreExecution {
         if (loop.nanoTime() < request.deadlineNanos()) {
             start();
         } else {
-            end(Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the deadline passed while the scans were decoded"));
+            end(Failures.create(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "cause=coordinator: the deadline passed while the scans were decoded"));
         }
     }
 

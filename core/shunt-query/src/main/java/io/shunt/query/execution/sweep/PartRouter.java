@@ -45,14 +45,13 @@ public final class PartRouter {
      * Returns the loop whose part has {@code station}. A home that has failed within {@code timeoutNanos} keeps its part, which
      * a substitute computes. So the roots of one call divide it alike, although the second has seen the first fail.
      */
-    String selectHomeId(String station, long timeoutNanos, long nowNanos) {
+    public String selectHomeId(String station, long timeoutNanos, long nowNanos) {
         Assignment assignment = assignments.getAssignment();
         ReplicaGroup group = getTopology().requireGroup(station);
         List<Member> homes = assignment.listHomes(group.getId());
         NodeModel home = getNode(
                 homes.get(homes.size() == 1 ? 0 : group.getStationsList().indexOf(station) % homes.size()));
-        boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos
-                || isDraining(home, nowNanos);
+        boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos || isDraining(home, nowNanos);
         return (isLost ? selectNode(home, group, List.of(), nowNanos) : home).getId();
     }
 
@@ -88,11 +87,13 @@ public final class PartRouter {
     }
 
     /** A loop also reports that it drains while it starts, which is when most roots first hear from it. */
-private static boolean isDraining(NodeModel node, long nowNanos) {
-return node.getMember().getDraining() || (node.getLoad().getDraining() && nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS);
-}
+    private static boolean isDraining(NodeModel node, long nowNanos) {
+        return node.getMember().getDraining()
+                || (node.getLoad().getDraining()
+                        && nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS);
+    }
 
-private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
+    private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
         Penalty penalty = Penalty.NONE;
         if (node.isSuspect()) {
             penalty = Penalty.SILENT;

@@ -1,9 +1,9 @@
 package io.shunt.query.execution.task;
 
-import io.shunt.protocol.CoordinatorRouting;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.Assignment;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -227,12 +227,14 @@ public final class HealthMonitor {
     }
 
     /** A full coordinator answers only after one or two long iterations of its event loop. */
-private double getProbeTimeoutNanos(NodeModel node) {
-boolean isFullCoordinator = node.getMember().getRole() == NodeRole.COORDINATOR && !CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
-return (isFullCoordinator ? 6 : 1) * config.silenceNanos + 2 * model.getJoinPool().getRoundTripNanos();
-}
+    private double getProbeTimeoutNanos(NodeModel node) {
+        boolean isFullCoordinator = node.getMember().getRole() == NodeRole.COORDINATOR
+                && !CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
+        return (isFullCoordinator ? 6 : 1) * config.silenceNanos
+                + 2 * model.getJoinPool().getRoundTripNanos();
+    }
 
-/** Asks a node for its load and its tasks, unless a probe is unanswered. */
+    /** Asks a node for its load and its tasks, unless a probe is unanswered. */
     void probe(NodeModel node, long nowNanos) {
         Link link = linkById.get(node.getId());
         if (link != null && !node.isSuspect() && probedLinks.add(link)) {

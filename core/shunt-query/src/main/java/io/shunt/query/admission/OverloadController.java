@@ -1,0 +1,101 @@
+package io.shunt.query.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Request;
+import java.util.SplittableRandom;
+
+/**
+ * Refuses the share of new queries that keeps a full event loop's delay short, sweeps first. Every step of a query, and
+ * every pin that the loop relays, waits for that delay. See journal/decisions/coordinator-overload.md.
+ */
+public final class OverloadController {
+    /** Sweeps are shed above this delay. */
+    private static final double SWEEP_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+    /** Screens are shed above this delay, once all sweeps are. Longer iterations share more packets. */
+    private static final double SCREEN_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(25);
+
+    /** The delay of a loop that is less busy has another cause, which refusals do not remove. */
+    private static final double MIN_BUSY_SHARE = 0.85;
+
+    /** A query with a longer timeout can wait, and its pages yield to more urgent ones. */
+    private static final long MAX_SHED_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    // How much one window changes the level, if its delay is 0 or twice the limit.
+    private static final double SWEEP_STEP = 0.2;
+    private static final double SCREEN_STEP = 0.05;
+
+    /** The backlog of a pause ends before the level has risen from here to 0. */
+    private static final double MIN_LEVEL = -3 * SWEEP_STEP;
+
+    private final EventLoop loop;
+
+    /** From 0 to 1 it is the share of sweeps that are refused. What exceeds 1 is the share of screens. */
+    private double level = MIN_LEVEL;
+
+    private long windowStartNanos;
+    private long windowBusyNanos;
+    private long delaySumNanos;
+    private int tickCount;
+    private double delayNanos;
+
+    public OverloadController(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Records a tick that ran {@code lateNanos} after its time. */
+    public void recordTick(long lateNanos, long nowNanos) {
+        delaySumNanos += lateNanos;
+        tickCount++;
+        long elapsedNanos = nowNanos - windowStartNanos;
+        if (elapsedNanos < WINDOW_NANOS) {
+            return;
+        }
+        boolean isFull = loop.getBusyNanos() - windowBusyNanos > MIN_BUSY_SHARE * elapsedNanos;
+        delayNanos = isFull ? (double) delaySumNanos / tickCount : 0;
+        // An idle loop has no ticks, so its window can be long.
+        long stepCount = isFull ? 1 : Math.min(elapsedNanos / WINDOW_NANOS, 100);
+        for (int index = 0; index < stepCount; index++) {
+            adjustLevel();
+        }
+        windowStartNanos = nowNanos;
+        windowBusyNanos = loop.getBusyNanos();
+        delaySumNanos = 0;
+        tickCount = 0;
+    }
+
+    private void adjustLevel() {
+        if (level > 1 || (level == 1 && delayNanos > SCREEN_DELAY_NANOS)) {
+            level = Math.clamp(level + SCREEN_STEP * Math.min(1, delayNanos / SCREEN_DELAY_NANOS - 1), 1, 2);
+        } else {
+            level = Math.clamp(
+                    level + SWEEP_STEP * Math.min(level < 0 ? 1 : 3, delayNanos / SWEEP_DELAY_NANOS - 1), MIN_LEVEL, 1);
+        }
+    }
+
+    public boolean isShedding(long nowNanos) {
+        return level > 0 && nowNanos - windowStartNanos < 10 * WINDOW_NANOS;
+    }
+
+    /** Throws {@code OVERLOADED} to refuse a screen, store, sweep or part. */
+    public void admitRequest(Request request, long timeoutNanos, long nowNanos) {
+        if (!isShedding(nowNanos) || timeoutNanos > MAX_SHED_TIMEOUT_NANOS) {
+            return;
+        }
+        // One refused part ends its sweep, so all coordinators refuse the same sweeps.
+        long queryId = request.getSweep().getQueryId();
+        double rank = queryId == 0 ? loop.random().nextDouble() : new SplittableRandom(queryId).nextDouble();
+        if (rank < (request.hasSweep() ? level : level - 1)) {
+            throw new ShuntException(
+                    ErrorCode.OVERLOADED,
+                    "cause=coordinator: its event loop is full, with delay_ms=" + Math.round(delayNanos / 1e6));
+        }
+    }
+}

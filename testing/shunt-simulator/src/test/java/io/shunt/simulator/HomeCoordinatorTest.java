@@ -1,0 +1,71 @@
+package io.shunt.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.workload.WorkloadParser;
+import io.shunt.workload.report.Report;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Homes, borrowing and overload control together, as a report shows them. */
+class HomeCoordinatorTest {
+    private static final String WORKLOAD = """
+            {"name": "test", "seed": 1, "warmup_s": 1, "duration_s": 5,
+             "cluster": {"intake": 24, "rule": 12, "coordinators": 3, "catalog": 1, "racks": 12,
+                         "cpu_limit": {"rule": 0.5, "coordinator": 1}},
+             "scans": {"rate_per_s": 1200, "streams": 240},
+             "rules": {"count": 10},
+             "cost": {"score_us": 10, "join_us": 400},
+             "queries": [{"class": "belt", "type": "screen", "scans_per_query": [1, 3], "deadline_ms": [150, 300]},
+                         {"class": "sweep", "type": "sweep", "rate_per_s": 50, "window_ms": 60, "lag_ms": 200,
+                          "deadline_ms": [300, 500]}],
+             "report_windows": [{"name": "during", "at_s": 1, "for_s": 2}, {"name": "after", "at_s": 4, "for_s": 1}],
+             "clients": {"count": 24}}
+            """;
+
+    /** Only the loop that has screened a row holds its verdict. */
+    @Test
+    void sweepsReadEachRowOnTheLoopThatScreenedIt() {
+        Report report = simulate(Map.of(), /* reuseCacheMib= */ 16, Map.of());
+
+        assertThat(report.reuse().verdictHitRate()).isGreaterThan(0.7);
+    }
+
+    @Test
+    void shardBorrowsWorkersInsteadOfSheddingWhenItsOwnAreFull() {
+        // Each of the three shards has two cores of its own. The hot one needs 2.5, and all together 3.8.
+        Report report = simulate(
+                Map.of("workers_per_shard", "1", "shards_per_worker", "1"),
+                /* reuseCacheMib= */ 0,
+                Map.of("scans.streams", "24", "scans.stream_zipf", "0", "scans.bursts", """
+                        [{"at_s": 0, "for_s": 5, "factor": 24, "hottest_streams": 1}]"""));
+
+        assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
+    }
+
+    @Test
+    void fullCoordinatorsRefuseSweepsAnswerScreensAndRecover() {
+        Report report = simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("faults", """
+                [{"kind": "slow_cpu", "target": {"role": "coordinator"}, "factor": 6, "at_s": 0, "for_s": 3}]"""));
+
+        Map<String, Report.ClassSummary> during = report.windows().get("during").classes();
+        assertThat(during.get("belt").missRate()).isLessThan(0.005);
+        assertThat(during.get("belt").latencyMs().p50()).isLessThan(75);
+        assertThat(during.get("sweep").timedOut())
+                .isLessThan(during.get("sweep").refused() / 20);
+        assertThat(report.windows().get("after").classes().values()).allMatch(summary -> summary.missed() == 0);
+    }
+
+    private static Report simulate(Map<String, String> tuning, double reuseCacheMib, Map<String, String> overrides) {
+        var scenario = new Scenario(
+                WorkloadParser.parse(WORKLOAD, overrides),
+                "adaptive",
+                tuning,
+                reuseCacheMib,
+                CostProfile.HIGH,
+                /* checksInvariants= */ false);
+        Report report = Simulation.run(scenario, Map.of()).report();
+        assertThat(report.violations()).isEmpty();
+        return report;
+    }
+}
