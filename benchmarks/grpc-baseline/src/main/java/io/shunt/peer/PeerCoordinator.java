@@ -119,7 +119,8 @@ final class PeerCoordinator {
         }
         var stored = new CompletableFuture<Boolean>();
         writer.write(scans, WRITE_TIMEOUT_NANOS, failure -> stored.complete(failure == null));
-        writer.flush();
+        // Replicas then commit at most 50 times a second, however many coordinators write to them.
+        writer.flush(MILLISECONDS.toNanos(40));
         long version = ruleVersion;
         // The calls share the join, which is cancelled when the last of them has ended.
         Context.CancellableContext joinContext = Context.ROOT.withCancellation();

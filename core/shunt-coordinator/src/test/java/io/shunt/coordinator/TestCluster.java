@@ -530,8 +530,9 @@ final class TestCluster {
             }
 
             @Override
-            public void flush() {
+            public int flush(long intervalNanos) {
                 unflushedWriteCount = 0;
+                return 4;
             }
         };
     }

@@ -24,6 +24,10 @@ public interface ScanWriter {
         write(scans, timeoutNanos, onOutcome);
     }
 
-    /** Sends the queued scans of all callers, as one message for each replica. */
-    void flush();
+    /**
+     * Sends the queued scans of all callers, as one message for each replica, and returns the number of those replicas.
+     *
+     * @param intervalNanos the interval at which the caller flushes, by which replicas pace their commits
+     */
+    int flush(long intervalNanos);
 }

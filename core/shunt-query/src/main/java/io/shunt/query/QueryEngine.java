@@ -47,6 +47,7 @@ import io.shunt.query.execution.pipeline.RowScheduler;
 import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.query.execution.result.RefusalSender;
 import io.shunt.query.execution.screen.ScreenExecution;
+import io.shunt.query.execution.screen.ScreenMetrics;
 import io.shunt.query.execution.screen.StoreExecution;
 import io.shunt.query.execution.sweep.PartRegistry;
 import io.shunt.query.execution.sweep.PartRouter;
@@ -89,6 +90,7 @@ public final class QueryEngine implements Component {
     private final PinRounds pins;
     private final RefusalSender refusals;
     private final Batcher batcher;
+    private final ScreenMetrics screenMetrics;
     private final LoadMeter loadMeter;
     private final InputShedder shedder;
     private final OverloadController overload;
@@ -140,16 +142,25 @@ public final class QueryEngine implements Component {
         queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap);
+        batcher = new Batcher(config, model, loop, pins, writer, queries::getRunningCount);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         var results = new ResultReuse(loop, context.metrics(), config, model, deltas, reuseCacheBytes);
         screens = new PipelineFactory(
-                new RowScheduler(Lane.SCREEN, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
+                new RowScheduler(Lane.SCREEN, config, model, selector, tasks, batcher),
+                memory,
+                scoreRecovery,
+                deltas,
+                results);
         sweeps = new PipelineFactory(
-                new RowScheduler(Lane.SWEEP, config, model, selector, tasks), memory, scoreRecovery, deltas, results);
+                new RowScheduler(Lane.SWEEP, config, model, selector, tasks, batcher),
+                memory,
+                scoreRecovery,
+                deltas,
+                results);
         assignments = new AssignmentTracker(context, this::measureLoad);
         router = new PartRouter(tasks, assignments);
         parts = new PartRegistry(sweeps, router, loop);
-        batcher = new Batcher(config, model, pins, writer);
+        screenMetrics = new ScreenMetrics(context.metrics());
         loadMeter = new LoadMeter(loop, config);
         shedder = new InputShedder(config);
         overload = new OverloadController(loop);
@@ -167,6 +178,7 @@ public final class QueryEngine implements Component {
         if (topology.getEpoch() > topologyEpoch) {
             topologyEpoch = topology.getEpoch();
             pins.onTopology(topology);
+            batcher.onTopology(topology);
             assignments.onTopology(topology);
             health.setTopology(topology, assignments.getAssignment());
         }
@@ -204,7 +216,7 @@ public final class QueryEngine implements Component {
     public void submit(ClientRequest request) {
         assignments.recordRequest(request.message().getRoutingStation());
         admitRequest(request);
-        long delayNanos = batcher.computeDelayNanos(request.getTimeoutNanos(), queries.getRunningCount());
+        long delayNanos = Math.min(batcher.getIntervalNanos(), batcher.getMaxDelayNanos(request.getTimeoutNanos()));
         // Input waits for the tick only while that is a small part of the wait for a batch.
         defersInput = delayNanos >= 4 * config.tickNanos;
         scheduleDispatch();
@@ -213,10 +225,10 @@ public final class QueryEngine implements Component {
             queries.startQuery(new SweepExecution(request, queries, sweeps, pins, router));
             loop.execute(pins::flush);
         } else if (request.message().hasScreen()) {
-            long flushNanos = Math.max(request.arrivalNanos(), batcher.requestFlush(delayNanos));
-            queries.startQuery(new ScreenExecution(request, queries, screens, pins, batcher, flushNanos));
+
+            queries.startQuery(new ScreenExecution(request, queries, screens, pins, batcher, screenMetrics));
         } else {
-            batcher.requestFlush(delayNanos);
+
             new StoreExecution(request, queries, screens, pins, batcher).start();
         }
     }
@@ -224,13 +236,13 @@ public final class QueryEngine implements Component {
     /** Answers a request that was not started. */
     public void refuseRequest(ClientRequest request, Failure failure) {
         refusals.refuseRequest(request, failure);
-        batcher.requestFlush(config.getMaxBatchNanos(request.deadlineNanos() - request.arrivalNanos()));
+        batcher.schedulePin(request.deadlineNanos() - request.arrivalNanos(), loop.nanoTime());
         scheduleDispatch();
     }
 
     /** Passes the pin of the next shared round to {@code onPinned}. */
     public Cancellable requestPin(Consumer<Pin> onPinned) {
-        batcher.requestFlush(config.maxBatchNanos);
+
         scheduleDispatch();
         return pins.add(onPinned);
     }
@@ -303,6 +315,7 @@ public final class QueryEngine implements Component {
         if (tickDueNanos < 0) {
             model.updateDrainFallback(nowNanos);
             model.refresh();
+            batcher.refresh(nowNanos);
         }
         batcher.flushIfDue(nowNanos);
         screens.getScheduler().dispatch(nowNanos);
@@ -347,6 +360,7 @@ public final class QueryEngine implements Component {
             reviewedAtNanos = nowNanos;
             model.updateDrainFallback(nowNanos);
             model.refresh();
+            batcher.refresh(nowNanos);
             reviewBacklogs(nowNanos);
         }
         health.checkProbes(nowNanos);

@@ -62,7 +62,7 @@ final class WriteHandler {
     void write(Peer sender, WriteRequest request) {
         TimeRange acceptedRange = store.getAcceptedRange();
         List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
-        int byteCount = 0;
+
         // On a full disk, the memory for unwritten rows is left to the merges that reads wait for.
         boolean yieldsToMerges = store.writer.getFailure() != null && isRecovering.getAsBoolean();
         for (WriteBatch batch : request.getBatchesList()) {
@@ -107,12 +107,13 @@ final class WriteHandler {
                         return accepted;
                     },
                     /* minCachedSecond= */ 0));
-            byteCount += rows.getSize();
+
             pendingAcks.add(new PendingAck(sender, replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
         }
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
-            store.writer.runAfterWrite(pendingAcks.size(), byteCount, () -> pendingAcks.forEach(this::addAck));
+            store.writer.runAfterWrite(
+                    pendingAcks.size(), request.getIntervalNanos(), () -> pendingAcks.forEach(this::addAck));
         }
         sendReplies();
     }

@@ -10,10 +10,8 @@ import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.storage.TestCluster.Write;
-import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.SegmentWriter;
 import io.shunt.storage.write.QuorumWriter;
-import io.shunt.storage.write.ReplicaLink;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +38,8 @@ class QuorumWriterTest {
     }
 
     @Test
-    void sharesSyncsBetweenWritesUnderLoad() {
+    void sharesSyncsBetweenWritesThatTolerateADelay() {
+        cluster.writeIntervalNanos = MILLISECONDS.toNanos(40);
         List<Write> writes = new ArrayList<>();
         for (int index = 0; index < 1_000; index++) {
             writes.add(cluster.startWrite(cluster.createScans(1), Duration.ofMillis(25)));
@@ -53,44 +52,12 @@ class QuorumWriterTest {
     }
 
     @Test
-    void pacesLargeWritesThatSeldomOverlap() {
-        List<Write> writes = new ArrayList<>();
-        for (int index = 0; index < 100; index++) {
-            for (int count = index % 10 == 0 ? 2 : 1; count > 0; count--) {
-                writes.add(cluster.startWrite(cluster.createScans(1_500), Duration.ofMillis(25)));
-            }
-            cluster.runFor(Duration.ofMillis(10));
-        }
-        cluster.runFor(Duration.ofMillis(25));
-
-        assertThat(writes).allMatch(write -> "CONFIRMED".equals(write.outcome));
-        assertThat(cluster.get(0).getMetric("storage_commits_total")).isBetween(50L, 56L);
-    }
-
-    @Test
-    void doesNotPaceASequentialCallerByBytes() {
-        for (int index = 0; index < 20; index++) {
-            Write write = cluster.startWrite(cluster.createScans(1_500), Duration.ofSeconds(1));
-            cluster.runFor(Duration.ofMillis(5));
-
-            assertThat(write.outcome).isEqualTo("CONFIRMED");
-        }
-    }
-
-    @Test
-    void doesNotPaceFullMessagesByBytes() {
-        cluster.startWrite(cluster.createScans(1), Duration.ofSeconds(1));
+    void delaysNoWriteOfACoordinatorThatKeepsItsInterval() {
         cluster.store(cluster.createScans(1));
-        cluster.runFor(Duration.ofMillis(50));
-
-        for (int index = 0; index < 10; index++) {
-            List<EncodedScan> scans = new ArrayList<>();
-            for (int byteCount = 0; byteCount < ReplicaLink.MAX_MESSAGE_BYTES; ) {
-                scans.addAll(cluster.createScans(1));
-                byteCount += Rows.HEADER_BYTES + scans.getLast().payload().size();
-            }
-            Write write = cluster.startWrite(scans, Duration.ofSeconds(1));
-            cluster.runFor(Duration.ofMillis(5));
+        cluster.writeIntervalNanos = MILLISECONDS.toNanos(3);
+        for (int index = 0; index < 100; index++) {
+            Write write = cluster.startWrite(cluster.createScans(30), Duration.ofSeconds(1));
+            cluster.runFor(Duration.ofMillis(3));
 
             assertThat(write.outcome).isEqualTo("CONFIRMED");
         }
@@ -110,7 +77,7 @@ class QuorumWriterTest {
                         SECONDS.toNanos(1),
                         outcomes::add);
             }
-            cluster.writer.flush();
+            cluster.writer.flush(0);
         });
         cluster.runFor(Duration.ofSeconds(2));
 

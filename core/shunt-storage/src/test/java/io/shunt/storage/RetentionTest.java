@@ -129,7 +129,7 @@ class RetentionTest {
         cluster.coordinator.getLoop().execute(() -> {
             cluster.writer.writeWithinRetention(
                     List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode()));
-            cluster.writer.flush();
+            cluster.writer.flush(0);
         });
         cluster.runFor(Duration.ofSeconds(1));
 
@@ -147,7 +147,7 @@ class RetentionTest {
         cluster.coordinator.getLoop().execute(() -> {
             cluster.writer.writeWithinRetention(
                     List.of(valid, expired), SECONDS.toNanos(1), failure -> outcomes.add(failure.getCode()));
-            cluster.writer.flush();
+            cluster.writer.flush(0);
         });
         cluster.runFor(Duration.ofSeconds(2));
 
@@ -193,7 +193,7 @@ class RetentionTest {
                         SECONDS.toNanos(1),
                         failure -> outcomes.add(age + " " + (failure == null ? "CONFIRMED" : failure.getCode())));
             }
-            cluster.writer.flush();
+            cluster.writer.flush(0);
         });
         cluster.runFor(Duration.ofSeconds(1));
 

@@ -190,6 +190,7 @@ final class TestCluster {
     final SimulatedNetwork network;
     SimulatedNode coordinator;
     QuorumWriter writer;
+    long writeIntervalNanos;
     Topology topology;
     /** The error of the wall clock of the nodes that start from now on. */
     long clockOffsetMillis;
@@ -451,7 +452,7 @@ final class TestCluster {
                 assertThat(write.outcome).as("an earlier outcome").isNull();
                 write.outcome = failure == null ? "CONFIRMED" : failure.getCode();
             });
-            writer.flush();
+            writer.flush(writeIntervalNanos);
         });
         return write;
     }

@@ -26,16 +26,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecallClockSkewTest {
+    /** Its own load is negligible, because the recall would list those scans too. */
     private static final String WORKLOAD = """
             {"name": "recall-clock-skew", "seed": 1, "warmup_s": 0, "duration_s": 30,
              "cluster": {"intake": 4, "rule": 1, "mixed": 0, "coordinators": 1, "catalog": 1, "racks": 2,
                          "cpu_limit": {"intake": 1, "rule": 1, "coordinator": 1}},
-             "scans": {"rate_per_s": 10, "streams": 4},
+             "scans": {"rate_per_s": 0.001, "streams": 4},
              "rules": {"count": 10, "hit_rate": 0.3, "change_every_s": 100, "rules_per_change": 1},
              "cost": {"score_us": 10, "join_us": 10},
              "clients": {"count": 1},
              "queries": [{"class": "belt", "type": "screen", "scans_per_query": 1, "deadline_ms": 150}]}
             """;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final Workload workload = WorkloadParser.parse(WORKLOAD, Map.of());

@@ -1,61 +1,155 @@
 package io.shunt.query.admission;
 
 import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /**
- * Decides when the pin round and the writes of newly arrived queries leave. They are most of a screen's packets, so
- * queries wait briefly to share them, and the longer the more queries are running.
+ * Decides when pin rounds, screens' batches of rows, writes and sweeps' first reads leave. Each kind has its own timer. A
+ * query waits for the interval of the {@link BatchPacer}, but at most for a share of its timeout, and never if it is alone.
  */
 public final class Batcher {
+    /** A write is the costliest message, and a late one does not fail its screen. */
+    private static final double WRITE_TIMEOUT_SHARE = 1.0 / 6;
+
+    private static final double READ_TIMEOUT_SHARE = 1.0 / 12;
+    /** A pin may pass relays, and rows have yet to be scored and joined, so both leave sooner than the write. */
+    private static final double PIN_DELAY_SHARE = 0.6;
+
+    private static final double ROW_DELAY_SHARE = 0.4;
+
+    private static final int MAX_UNPACED_QUERY_COUNT = 4;
+
     private final SchedulerConfig config;
     private final CostModel model;
+    private final EventLoop loop;
     private final PinRounds pins;
     private final ScanWriter writer;
-    private long lastFlushNanos;
-    private long flushDueNanos = Long.MAX_VALUE;
+    private final IntSupplier queryCount;
+    private final BatchPacer pacer;
+    private final BatchTimer pinTimer = new BatchTimer();
+    private final BatchTimer rowTimer = new BatchTimer();
+    private final BatchTimer writeTimer = new BatchTimer();
+    private final BatchTimer readTimer = new BatchTimer();
+    private List<LongConsumer> waitingReads = new ArrayList<>();
 
-    public Batcher(SchedulerConfig config, CostModel model, PinRounds pins, ScanWriter writer) {
+    /** {@code queryCount} returns the number of running queries. */
+    public Batcher(
+            SchedulerConfig config,
+            CostModel model,
+            EventLoop loop,
+            PinRounds pins,
+            ScanWriter writer,
+            IntSupplier queryCount) {
         this.config = config;
         this.model = model;
+        this.loop = loop;
         this.pins = pins;
         this.writer = writer;
+        this.queryCount = queryCount;
+        this.pacer = new BatchPacer(config, model);
     }
 
-    /** Returns how long a query may wait for others. A lone caller never waits, and busy workers are worth a longer wait. */
-    public long computeDelayNanos(long timeoutNanos, int otherQueryCount) {
-        double utilization = Math.max(
-                model.getIntakePool().getUtilization(), model.getJoinPool().getUtilization());
-        return Math.min(Math.min(config.maxBatchDelayNanos, 2 * config.tickNanos * otherQueryCount), (long)
-                (config.getMaxBatchNanos(timeoutNanos - config.maxBatchNanos) * (1 + utilization)));
+    public void onTopology(Topology topology) {
+        pacer.setIntakeNodeCount(topology.getMembers(NodeRole.INTAKE).size());
     }
 
-    /** Ensures a flush no later than {@code delayNanos} after the previous one, and returns its time. */
-    public long requestFlush(long delayNanos) {
-        flushDueNanos = Math.min(flushDueNanos, lastFlushNanos + delayNanos);
-        return flushDueNanos;
+    /** Adapts the intervals to the recent load. */
+    public void refresh(long nowNanos) {
+        pacer.refresh(loop.getBusyNanos(), nowNanos);
     }
 
-    /** Returns the writer, whose next write leaves with the next flush. */
-    public ScanWriter prepareWrite() {
-        requestFlush(config.maxBatchDelayNanos);
+    /** Returns the interval between writes. With few queries, a wait would find none to share it. */
+    public long getIntervalNanos() {
+        return Math.min(pacer.getIntervalNanos(), 2 * config.tickNanos * Math.max(0, queryCount.getAsInt() - 1));
+    }
+
+    /** Returns whether enough queries are running for every batch to serve several. */
+    public boolean isPaced() {
+        return queryCount.getAsInt() > MAX_UNPACED_QUERY_COUNT;
+    }
+
+    /** Returns the interval between screens' batches of rows. */
+    public long getRowIntervalNanos() {
+        return (long) (ROW_DELAY_SHARE * getIntervalNanos());
+    }
+
+    /** Returns the longest wait for the write of a query with this timeout. */
+    public long getMaxDelayNanos(long timeoutNanos) {
+        return Math.min(config.maxBatchDelayNanos, (long) (WRITE_TIMEOUT_SHARE * Math.max(0, timeoutNanos)));
+    }
+
+    /** Schedules the next pin round. */
+    public void schedulePin(long timeoutNanos, long nowNanos) {
+        pinTimer.addQuery(
+                (long) (PIN_DELAY_SHARE * getIntervalNanos()),
+                (long) (PIN_DELAY_SHARE * getMaxDelayNanos(timeoutNanos)),
+                nowNanos);
+    }
+
+    /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */
+    public long scheduleRows(int rowCount, long timeoutNanos, long nowNanos) {
+        pacer.recordScreenedRows(rowCount);
+        double share = ROW_DELAY_SHARE * (1 + model.getJoinPool().getUtilization());
+        return rowTimer.addQuery(getRowIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
+    }
+
+    /** Schedules the next flush of {@link #getWriter}, and returns its time. */
+    public long scheduleWrite(long timeoutNanos, long nowNanos) {
+        return writeTimer.addQuery(getIntervalNanos(), getMaxDelayNanos(timeoutNanos), nowNanos);
+    }
+
+    public ScanWriter getWriter() {
         return writer;
     }
 
+    /**
+     * Passes the time to {@code sendReads} directly after the next write, so that its requests share that write's packets
+     * and wake no replica by themselves. Without a write, concurrent sweeps still share theirs.
+     */
+    public void scheduleReads(long timeoutNanos, long nowNanos, LongConsumer sendReads) {
+        waitingReads.add(sendReads);
+        readTimer.addQuery(
+                getIntervalNanos(),
+                Math.min(config.maxBatchDelayNanos, (long) (READ_TIMEOUT_SHARE * Math.max(0, timeoutNanos))),
+                nowNanos);
+    }
+
     public boolean hasPendingFlush() {
-        return flushDueNanos != Long.MAX_VALUE;
+        return pinTimer.isPending() || writeTimer.isPending() || readTimer.isPending();
     }
 
     public void flushIfDue(long nowNanos) {
-        if (pins.hasUnsentCallers()) {
-            requestFlush(config.maxBatchDelayNanos);
+        if (pins.hasUnsentCallers() && !pinTimer.isPending()) {
+            schedulePin(Long.MAX_VALUE, nowNanos);
         }
-        if (nowNanos >= flushDueNanos) {
-            flushDueNanos = Long.MAX_VALUE;
-            lastFlushNanos = nowNanos;
+        if (pinTimer.isDue(nowNanos)) {
+            pinTimer.fire(nowNanos);
             pins.flush();
-            writer.flush();
+        }
+        if (rowTimer.isDue(nowNanos)) {
+            rowTimer.fire(nowNanos);
+        }
+        if (writeTimer.isDue(nowNanos) || readTimer.isDue(nowNanos)) {
+            flushReplicaRequests(nowNanos);
+        }
+    }
+
+    /** Whichever is due, the other's requests travel at no further cost. */
+    private void flushReplicaRequests(long nowNanos) {
+        readTimer.fire(nowNanos);
+        pacer.recordWrite(writer.flush(Math.min(getIntervalNanos(), writeTimer.fire(nowNanos))));
+        if (!waitingReads.isEmpty()) {
+            List<LongConsumer> reads = waitingReads;
+            waitingReads = new ArrayList<>();
+            reads.forEach(sendReads -> sendReads.accept(nowNanos));
         }
     }
 }

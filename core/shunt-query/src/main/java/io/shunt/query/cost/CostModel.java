@@ -192,6 +192,14 @@ public final class CostModel {
     }
 
     /**
+     * Like {@link #computeBatchNanos}, for screens whose batches leave every {@code intervalNanos}. The price of an exchange
+     * is already in that interval, and a longer batch would delay every screen of it.
+     */
+    public double computeScreenBatchNanos(NodePool pool, Work work, long intervalNanos, long maxBatchNanos) {
+        return Math.min(Math.max((double) intervalNanos, pool.predictDrainNanos(work)), (double) maxBatchNanos);
+    }
+
+    /**
      * Returns whether a row whose scoring takes {@code rowCpuNanos} should leave its planned intake pool for a join worker,
      * because it would take longer there and leave no time for a replacement.
      */

@@ -4,7 +4,7 @@ package io.shunt.query.cost;
 public final class SchedulerConfig {
     /** How often running tasks are reviewed, and a busy coordinator reads its sockets. A wake-up costs more than a packet. */
     public final long tickNanos;
-    /** The longest that a query waits to share its pin, write and batch with later ones. */
+    /** The longest that a query waits to share its write or reads with later ones. Its pin and rows wait for less. */
     public final long maxBatchDelayNanos;
     /** How long a measurement of a node or of a queue is trusted. Most pauses are shorter, and most slowdowns longer. */
     public final long memoryNanos;
@@ -48,7 +48,7 @@ public final class SchedulerConfig {
 
     public SchedulerConfig(Tuning tuning) {
         tickNanos = tuning.takeNanos("tick_ms", 2, 0.1);
-        maxBatchDelayNanos = tuning.takeNanos("batch_ms", 40, 0);
+        maxBatchDelayNanos = tuning.takeNanos("batch_ms", 25, 0);
         memoryNanos = tuning.takeNanos("memory_ms", 250, 1);
         stepShare = tuning.takeNumber("step_share", 0.125, 0.001);
         maxBatchNanos = tuning.takeNanos("max_batch_ms", 15, 1);

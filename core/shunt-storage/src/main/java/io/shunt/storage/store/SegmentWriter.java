@@ -9,7 +9,6 @@ import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.RowFilter;
 import io.shunt.storage.row.RowSet;
 import io.shunt.storage.row.Rows;
-import io.shunt.storage.write.ReplicaLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,15 +21,11 @@ public final class SegmentWriter {
     public static final int MAX_PENDING_BYTES = 4 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-    /** The sustained interval between commits under load. See journal/decisions/scan-commit.md. */
+    /** The longest interval between commits. See journal/decisions/batch-timers.md. */
     private static final long MAX_COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-    /** The interval after a commit with one waiter, because a sequential caller gains nothing from a delay. */
-    private static final long MIN_COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
-    /** With concurrent writes, a commit of about 128 KiB is followed by the longest interval. */
-    private static final long INTERVAL_NANOS_PER_BYTE = 150;
-    /** Writes count as concurrent for this long after one has arrived while another was waiting. */
-    private static final long CONCURRENCY_WINDOW_NANOS = MILLISECONDS.toNanos(200);
+    /** The cost of a commit of merged rows alone. */
+    private static final long MERGE_COMMIT_COST_NANOS = MILLISECONDS.toNanos(4);
 
     private static final int TARGET_SEGMENT_BYTES = 4 << 20;
     /** The heap that a batch takes until its acknowledgement, even if all its rows are duplicates. */
@@ -58,6 +53,8 @@ public final class SegmentWriter {
         RowBuffer rows = new RowBuffer();
         final List<Runnable> waiters = new ArrayList<>();
         int ackBytes;
+        /** The time that the commit takes from the token bucket, or -1 without a write of a coordinator. */
+        long costNanos = -1;
     }
 
     private final EventLoop loop;
@@ -82,8 +79,7 @@ public final class SegmentWriter {
     private boolean suspended = true;
     private boolean writing;
     private long earliestStartNanos;
-    private long concurrentUntilNanos;
-    private long unchargedWriteBytes;
+
     /** The segment that receives the next commit, or 0 if that commit starts a new one. */
     private int segmentId;
 
@@ -122,13 +118,13 @@ public final class SegmentWriter {
         scheduleCommit();
     }
 
-    /** Like {@link #runAfterCommit}, for a coordinator's write of {@code byteCount} bytes. Only such bytes pace commits. */
-    public void runAfterWrite(int batchCount, int byteCount, Runnable action) {
-        if (!next.waiters.isEmpty() || !current.waiters.isEmpty()) {
-            concurrentUntilNanos = loop.nanoTime() + CONCURRENCY_WINDOW_NANOS;
-        }
-        // A full message is part of a bulk write, whose later messages would only be delayed.
-        unchargedWriteBytes += byteCount < ReplicaLink.MAX_MESSAGE_BYTES ? byteCount : 0;
+    /**
+     * Like {@link #runAfterCommit}, for a coordinator that writes every {@code intervalNanos}. Commits are half of the shortest
+     * such interval apart, which delays no write unless over two coordinators write here.
+     */
+    public void runAfterWrite(int batchCount, long intervalNanos, Runnable action) {
+        long costNanos = Math.clamp(intervalNanos / 2, 0, MAX_COMMIT_INTERVAL_NANOS);
+        next.costNanos = next.costNanos < 0 ? costNanos : Math.min(next.costNanos, costNanos);
         addWaiter(action, batchCount * PENDING_ACK_BYTES);
     }
 
@@ -255,22 +251,13 @@ public final class SegmentWriter {
         writing = true;
         // A token bucket: idle time earns one interval of credit, so that sparse writes are not delayed.
         long nowNanos = loop.nanoTime();
-        earliestStartNanos =
-                Math.max(earliestStartNanos, nowNanos - MAX_COMMIT_INTERVAL_NANOS) + computeIntervalNanos(nowNanos);
-        unchargedWriteBytes = 0;
+        earliestStartNanos = Math.max(earliestStartNanos, nowNanos - MAX_COMMIT_INTERVAL_NANOS)
+                + (current.costNanos < 0 ? MERGE_COMMIT_COST_NANOS : current.costNanos);
+        current.costNanos = -1;
         int id = segmentId;
         RowBuffer rows = current.rows;
         int journalCopyCount = owner.getJournalCopyCount();
         executor.submit(() -> log.append(id, rows, timestamp, journalCopyCount), this::finishCommit, this::retryCommit);
-    }
-
-    /** Returns the time that the current commit takes from the token bucket. */
-    private long computeIntervalNanos(long nowNanos) {
-        // The cost is quadratic, because a linear one lets independent writes commit alone up to 250 a second.
-        long waiterCount = Math.max(1, current.waiters.size());
-        long waiterNanos = waiterCount * waiterCount * MIN_COMMIT_INTERVAL_NANOS;
-        long byteNanos = nowNanos < concurrentUntilNanos ? INTERVAL_NANOS_PER_BYTE * unchargedWriteBytes : 0;
-        return Math.min(MAX_COMMIT_INTERVAL_NANOS, Math.max(waiterNanos, byteNanos));
     }
 
     private void finishCommit(IndexDelta delta) {

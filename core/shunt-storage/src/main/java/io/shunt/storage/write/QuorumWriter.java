@@ -91,6 +91,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
 
     private long pendingBytes;
+    private long flushIntervalNanos;
     private boolean timerScheduled;
     private boolean isPinning;
     private Consumer<ReplicaGroup> flushListener = _ -> {};
@@ -210,7 +211,8 @@ public final class QuorumWriter implements Component, ScanWriter {
     }
 
     @Override
-    public void flush() {
+    public int flush(long intervalNanos) {
+        flushIntervalNanos = intervalNanos;
         for (int index = 0, count = unsentBatches.size(); index < count; index++) {
             flushListener.accept(unsentBatches.get(index).route().group);
         }
@@ -222,7 +224,9 @@ public final class QuorumWriter implements Component, ScanWriter {
             sendBatch(routed);
         }
         unsentBatches.clear();
+        int replicaCount = busyLinks.size();
         flushLinks();
+        return replicaCount;
     }
 
     private void sendBatch(RoutedBatch routed) {
@@ -270,7 +274,7 @@ public final class QuorumWriter implements Component, ScanWriter {
                 releaseIfDone(routed.batch());
             }
         }
-        link.flush(nowNanos, loop.wallTimeMillis());
+        link.flush(nowNanos, loop.wallTimeMillis(), flushIntervalNanos);
         for (long batchId : envelope.getStorage().getWriteReply().getOutdatedBatchIdsList()) {
             if (!isPinning && sentBatchById.containsKey(batchId)) {
                 isPinning = true;
@@ -360,7 +364,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     private void flushLinks() {
         long nowNanos = loop.nanoTime();
         busyLinks.removeIf(link -> {
-            link.flush(nowNanos, loop.wallTimeMillis());
+            link.flush(nowNanos, loop.wallTimeMillis(), flushIntervalNanos);
             return !link.hasQueuedBatches();
         });
         if (!timerScheduled && !(sentBatchById.isEmpty() && busyLinks.isEmpty())) {

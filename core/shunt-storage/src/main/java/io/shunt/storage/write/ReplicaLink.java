@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaLink {
     static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
     static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
-    public static final int MAX_MESSAGE_BYTES = 512 << 10;
+    private static final int MAX_MESSAGE_BYTES = 512 << 10;
 
     private record QueuedBatch(Batch batch, int replicaIndex) {}
 
@@ -106,9 +106,10 @@ public final class ReplicaLink {
     }
 
     /** Sends the queued batches while the connection accepts them. */
-    void flush(long nowNanos, long wallTimeMillis) {
+    void flush(long nowNanos, long wallTimeMillis, long intervalNanos) {
         while (!queue.isEmpty() && peer.isWritable()) {
-            WriteRequest.Builder request = WriteRequest.newBuilder().setWallTimeMillis(wallTimeMillis);
+            WriteRequest.Builder request =
+                    WriteRequest.newBuilder().setWallTimeMillis(wallTimeMillis).setIntervalNanos(intervalNanos);
             for (int size = 0; !queue.isEmpty() && size < MAX_MESSAGE_BYTES; ) {
                 QueuedBatch queued = queue.removeFirst();
                 Batch batch = queued.batch();

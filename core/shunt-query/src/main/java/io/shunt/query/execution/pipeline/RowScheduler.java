@@ -2,6 +2,7 @@ package io.shunt.query.execution.pipeline;
 
 import io.shunt.protocol.ScorerSet;
 import io.shunt.query.admission.AdmissionController;
+import io.shunt.query.admission.Batcher;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.Lane;
@@ -26,13 +27,21 @@ public final class RowScheduler {
     private final CostModel model;
     private final NodeSelector selector;
     private final TaskTracker tasks;
+    private final Batcher batcher;
     private final AdmissionController admission;
     private final RowQueue scoreQueue = new RowQueue();
     private final RowQueue joinQueue = new RowQueue();
     private long pipelineCount;
     private double meanQueuedRowCount = 1;
 
-    public RowScheduler(Lane lane, SchedulerConfig config, CostModel model, NodeSelector selector, TaskTracker tasks) {
+    public RowScheduler(
+            Lane lane,
+            SchedulerConfig config,
+            CostModel model,
+            NodeSelector selector,
+            TaskTracker tasks,
+            Batcher batcher) {
+        this.batcher = batcher;
         this.lane = lane;
         this.config = config;
         this.model = model;
@@ -51,6 +60,10 @@ public final class RowScheduler {
 
     public CostModel getCostModel() {
         return model;
+    }
+
+    public Batcher getBatcher() {
+        return batcher;
     }
 
     public AdmissionController getAdmission() {
@@ -159,8 +172,10 @@ public final class RowScheduler {
             NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
-        double batchNanos =
-                model.computeBatchNanos(pool, work, head.pipeline.getDeadlines().getMaxBatchNanos());
+        long maxBatchNanos = head.pipeline.getDeadlines().getMaxBatchNanos();
+        double batchNanos = lane == Lane.SCREEN && batcher.isPaced()
+                ? model.computeScreenBatchNanos(pool, work, batcher.getRowIntervalNanos(), maxBatchNanos)
+                : model.computeBatchNanos(pool, work, maxBatchNanos);
         double queuedNanos = pool.predictRunNanos(
                 fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {

@@ -1,12 +1,15 @@
 package io.shunt.query.execution.read;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.query.admission.Batcher;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.NodeModel;
@@ -31,6 +34,7 @@ public final class ScanExecution implements PartInput {
     private final SchedulerConfig config;
     private final CostModel model;
     private final TaskTracker tasks;
+    private final Batcher batcher;
     private final RowPipeline pipeline;
     private final Topology topology;
     private final RandomGenerator random;
@@ -49,12 +53,20 @@ public final class ScanExecution implements PartInput {
         this.config = scheduler.getConfig();
         this.model = scheduler.getCostModel();
         this.tasks = tasks;
+        this.batcher = scheduler.getBatcher();
         this.pipeline = pipeline;
         this.topology = topology;
     }
 
     @Override
     public void start(long nowNanos) {
+        batcher.scheduleReads(
+                pipeline.getTimeoutNanos(),
+                nowNanos,
+                sendNanos -> pipeline.runStep(sendNanos, () -> startReads(sendNanos)));
+    }
+
+    private void startReads(long nowNanos) {
         boolean prefersReplica = pipeline.getPhysicalPlan().shape().scoresAtReplica();
         for (ScanRange range : ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges()) {
             var replicas = ReplicaSet.create(topology, range, tasks.getHealth(), random);
@@ -168,6 +180,8 @@ public final class ScanExecution implements PartInput {
 
     @Override
     public Failure describeMissingInput() {
-        return openReads.getFirst().describeFailure();
+        return reads.isEmpty()
+                ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=coordinator: the reads had not been sent yet")
+                : openReads.getFirst().describeFailure();
     }
 }

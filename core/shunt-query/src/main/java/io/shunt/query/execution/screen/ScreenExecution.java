@@ -51,7 +51,11 @@ public final class ScreenExecution extends QueryExecution {
     private final Batcher batcher;
     private final ScanDecoder decoder;
     private final MemoryBudget.Reservation memory;
-    private final long flushNanos;
+    private final ScreenMetrics metrics;
+    /** Until when the rows wait for a full batch. */
+    private long rowsDueNanos;
+
+    private boolean hasJoined;
     private long writeFlushNanos;
     private long pinRound;
     private long versionCheckedNanos;
@@ -73,32 +77,36 @@ public final class ScreenExecution extends QueryExecution {
     private boolean writeEnded;
     private @Nullable Failure writeFailure;
 
-    /** {@code flushNanos} is when the query's pin request and write will leave. */
     public ScreenExecution(
             ClientRequest request,
             QueryTracker tracker,
             PipelineFactory pipelines,
             PinRounds pins,
             Batcher batcher,
-            long flushNanos) {
+            ScreenMetrics metrics) {
         super(request, tracker);
         this.pipelines = pipelines;
         this.pins = pins;
         this.batcher = batcher;
-        this.flushNanos = flushNanos;
-        this.writeFlushNanos = flushNanos;
+        this.metrics = metrics;
         this.decoder = new ScanDecoder(request.message().getScreen().getScansList());
         this.memory = pipelines.createReservation(request.key());
     }
 
     @Override
     protected void start(long nowNanos) {
-        skipTicksUntil(getWriteDueNanos());
+        long timeoutNanos = request.getTimeoutNanos();
+        batcher.schedulePin(timeoutNanos, nowNanos);
+        rowsDueNanos = batcher.scheduleRows(request.message().getScreen().getScansCount(), timeoutNanos, nowNanos);
+        writeFlushNanos = nowNanos;
         memory.reserve(decoder.estimateHeapBytes());
         versionCheckedNanos = nowNanos;
         pinRound = pins.getNextRound();
         requestPin(pins, this::onPinned);
         decodeScans();
+        if (!isEnded()) {
+            skipTicksUntil(getWriteDueNanos());
+        }
     }
 
     private void decodeScans() {
@@ -120,6 +128,9 @@ public final class ScreenExecution extends QueryExecution {
     }
 
     private void onPinned(Pin newPin) {
+        if (pin == null) {
+            recordStage(ScreenMetrics.Stage.PINNED, nanoTime());
+        }
         pin = newPin;
         Plan plan = pipelines.getScreenPlan(newPin);
         RowPipeline started = findPipeline();
@@ -208,7 +219,7 @@ public final class ScreenExecution extends QueryExecution {
         if (pipeline.isClosed()) {
             return;
         }
-        pipeline.getTiming().setBatchDueNanos(flushNanos);
+        pipeline.getTiming().setBatchDueNanos(rowsDueNanos);
         if (!writeStarted) {
             writeStarted = true;
             if (scans.size() > MAX_IMMEDIATE_WRITE_SCAN_COUNT) {
@@ -221,7 +232,8 @@ public final class ScreenExecution extends QueryExecution {
     }
 
     private void sendWrite(long nowNanos) {
-        batcher.prepareWrite()
+        writeFlushNanos = batcher.scheduleWrite(request.getTimeoutNanos(), nowNanos);
+        batcher.getWriter()
                 .writeWithinRetention(
                         decoder.getScans(),
                         request.deadlineNanos() - nowNanos + WRITE_TIMEOUT_NANOS,
@@ -290,7 +302,14 @@ public final class ScreenExecution extends QueryExecution {
     @Override
     protected void onTick(long nowNanos) {
         RowPipeline pipeline = findPipeline();
-        if (pin == null || pipeline == null || isResponding()) {
+        if (pipeline == null || isResponding()) {
+            return;
+        }
+        if (!hasJoined && pipeline.hasFinished(rows)) {
+            hasJoined = true;
+            recordStage(ScreenMetrics.Stage.JOINED, nowNanos);
+        }
+        if (pin == null) {
             return;
         }
         if (nowNanos - versionCheckedNanos > tracker.getConfig().memoryNanos) {
@@ -304,9 +323,9 @@ public final class ScreenExecution extends QueryExecution {
         }
         if (isWriteDeferred && pipeline.hasFinished(rows)) {
             sendDeferredWrite();
-            writeFlushNanos = nowNanos;
         }
         if ((writeEnded || nowNanos >= getWriteDueNanos()) && pipeline.hasFinished(rows)) {
+            recordStage(ScreenMetrics.Stage.ANSWERED, nowNanos);
             ResultSummary.Builder summary = ResultSummary.newBuilder().setStored(writeEnded && writeFailure == null);
             respond(
                     writeFailure == null ? summary : summary.setStoreFailure(writeFailure),
@@ -314,15 +333,22 @@ public final class ScreenExecution extends QueryExecution {
         }
     }
 
+    private void recordStage(ScreenMetrics.Stage stage, long timeNanos) {
+        metrics.recordStage(stage, timeNanos - request.arrivalNanos());
+    }
+
     private long getWriteDueNanos() {
         return writeFlushNanos + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
     }
 
     private void onWriteEnded(@Nullable Failure failure) {
+        long nowNanos = nanoTime();
+        recordStage(ScreenMetrics.Stage.WRITE_SENT, writeFlushNanos);
+        recordStage(ScreenMetrics.Stage.STORED, nowNanos);
         if (!isResponding() && !isEnded()) {
             writeEnded = true;
             writeFailure = failure;
-            runTick(nanoTime());
+            runTick(nowNanos);
         } else if (getFailure() == null) {
             StoreOutcome.Builder outcome =
                     StoreOutcome.newBuilder().setRequestId(request.key().requestId());

@@ -95,10 +95,11 @@ public final class StoreExecution {
 
     private void write() {
         long timeoutNanos = request.deadlineNanos() - loop.nanoTime();
+        batcher.scheduleWrite(request.getTimeoutNanos(), loop.nanoTime());
         if (request.message().getStore().getSkipsScansOutsideRetention()) {
-            batcher.prepareWrite().writeWithinRetention(decoder.getScans(), timeoutNanos, this::end);
+            batcher.getWriter().writeWithinRetention(decoder.getScans(), timeoutNanos, this::end);
         } else {
-            batcher.prepareWrite().write(decoder.getScans(), timeoutNanos, this::end);
+            batcher.getWriter().write(decoder.getScans(), timeoutNanos, this::end);
         }
     }
 

@@ -45,7 +45,7 @@ class RowLedgerTest {
             new Reoptimizer(CONFIG, new Optimizer(model, ScorerOrder.BY_COST), List.of()),
             null,
             new SplittableRandom(1));
-    private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks);
+    private final RowScheduler scheduler = new RowScheduler(Lane.SCREEN, CONFIG, model, null, tasks, null);
     private final RowPipeline pipeline = new PipelineFactory(
                     scheduler,
                     new MemoryBudget(new HeapBudget(2 << 20)),
