@@ -141,7 +141,7 @@ final class ScanTerms {
 
     /**
      * Accepts up to 10 digits: one run, or a heading and groups of 2 or 4 digits that all follow the same separator. With 8 or
-     * more digits, such groups must start with an existing subheading.
+     * more digits, such groups must start with an existing subheading, or have the form {@code 1234.56.00}: no heading ends in 00.
      */
     private static boolean isRegularHsCode(byte[] bytes, int start, int end) {
         int firstEnd = start;
@@ -170,8 +170,14 @@ final class ScanTerms {
             digitCount += length;
         }
         int subheading = 100 * firstValue + 10 * (bytes[firstEnd + 1] - '0') + (bytes[firstEnd + 2] - '0');
+        boolean endsWithZeroPair = digitCount == 2 * WrittenCodes.CODE_LENGTH
+                && bytes[end - 3] == separator
+                && bytes[end - 2] == '0'
+                && bytes[end - 1] == '0';
         return digitCount <= Terms.MAX_HS_DIGITS
-                && (digitCount < 2 * WrittenCodes.CODE_LENGTH || HsNomenclature.isSubheading(subheading));
+                && (digitCount < 2 * WrittenCodes.CODE_LENGTH
+                        || endsWithZeroPair
+                        || HsNomenclature.isSubheading(subheading));
     }
 
     /** Adds the prefixes of the digits of one code, and returns the number of digits. */
