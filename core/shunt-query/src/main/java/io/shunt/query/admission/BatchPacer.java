@@ -65,8 +65,7 @@ final class BatchPacer {
         double headroom = Math.clamp(
                 Math.min((1 - utilization) / MIN_WORKER_IDLE_SHARE, (1 - busyShare) / MIN_LOOP_IDLE_SHARE), 0, 1);
         double workCores = rowsPerNano
-                * (model.predictNeededScoreNanos()
-                        + model.getJoinCosts().getMeanCpuNanos());
+                * (model.predictNeededScoreNanos() + model.getJoinCosts().getMeanCpuNanos());
         double coresPerReplica = CLUSTER_BUDGET_CORES * idleShare * idleShare / intakeNodeCount
                 + MAX_WORK_SHARE * headroom * workCores / messagesPerWrite;
         intervalNanos = Math.max(config.tickNanos, (long) (config.exchangeCpuNanos / coresPerReplica));
