@@ -34,6 +34,7 @@
     <module>server/shunt-launcher</module>
     <module>server/shunt-node</module>
     <module>server/shunt-raft</module>
+    <module>testing/openapi-check</module>
     <module>testing/shunt-baselines</module>
     <module>testing/shunt-checker</module>
     <module>testing/shunt-simulator</module>
