@@ -73,7 +73,14 @@ final class HostNodes implements FaultTarget, AutoCloseable {
                 cluster, control, cgroups, watchdog, executor, workload.cost().usesScorerProcess(), onWarning);
         workload.cluster().getNodes().stream()
                 .filter(node -> nodeIds.contains(node.id()))
-                .forEach(node -> processes.put(node, new NodeProcess(node.id(), environment)));
+                .forEach(node -> processes.put(node, new NodeProcess(node.id(), environment, limitsStart(workload, node))));
+    }
+
+    private static boolean limitsStart(Workload workload, Node node) {
+        return workload.faults().stream()
+                .anyMatch(fault -> fault.effect() instanceof Fault.Kill kill
+                        && kill.limitsStart()
+                        && fault.target().candidates().contains(node));
     }
 
     List<Node> getNodes() {

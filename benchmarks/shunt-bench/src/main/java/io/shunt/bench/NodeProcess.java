@@ -44,12 +44,15 @@ final class NodeProcess {
     private final Environment environment;
     private final LocalCluster cluster;
     private final NodeMeter meter;
+    private final boolean limitsStart;
     private CompletableFuture<?> lastAction = CompletableFuture.completedFuture("");
     private FaultSettings settings = FaultSettings.NONE;
     private boolean isPaused;
     private boolean isRestarting;
 
-    NodeProcess(String nodeId, Environment environment) {
+    /** With {@code limitsStart}, a restarted process has its CPU limit before it is ready too. */
+    NodeProcess(String nodeId, Environment environment, boolean limitsStart) {
+        this.limitsStart = limitsStart;
         this.nodeId = nodeId;
         this.environment = environment;
         cluster = environment.cluster();
@@ -106,7 +109,7 @@ final class NodeProcess {
         meter.readCpuSeconds();
         meter.readPeakRssMib();
         isPaused = false;
-        isRestarting = true;
+        isRestarting = !limitsStart;
         cluster.findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly);
         updateCgroup();
         cluster.kill(List.of(nodeId));

@@ -21,6 +21,7 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
                 case Kill _ -> "kill";
                 case Partition _ -> "partition";
                 case ClockSkew _ -> "clock_skew";
+ case Drain _ -> "drain";
             };
         }
     }
@@ -40,6 +41,9 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
     /** Multiplies the CPU time of each row, under an unchanged CPU limit. */
     public record SlowInstructions(Range factor, Range rampNanos) implements Slowdown {}
 
+    /** An operator drains the target, which changes the topology. */
+    public record Drain() implements Effect {}
+
     /** The scorer throws at once for every row. */
     public record ScorerError() implements Effect {}
 
@@ -53,7 +57,7 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
     public record RuleDelay(Range delayNanos) implements Effect {}
 
     /** The process is down for the episode, and restarts at its end. */
-    public record Kill(Disk disk, Range diskAgeNanos) implements Effect {}
+    public record Kill(Disk disk, Range diskAgeNanos, boolean limitsStart) implements Effect {}
 
     /** Null {@code peers} stand for everything except the targets, clients included. */
     public record Partition(@Nullable Selector peers, boolean oneWay) implements Effect {}

@@ -36,13 +36,18 @@ final class FaultParser {
                 "clock_skew",
                 "slow_instructions",
                 "scorer_error",
-                "connection_stall");
+                "connection_stall",
+"drain");
         return switch (kind) {
             case "slow_cpu" -> readSlowdown(fields, Fault.SlowCpu::new);
             case "slow_instructions" -> readSlowdown(fields, Fault.SlowInstructions::new);
             case "scorer_error" -> {
                 fields.allow(COMMON_FIELDS);
                 yield new Fault.ScorerError();
+            }
+            case "drain" -> {
+                fields.allow(COMMON_FIELDS);
+                yield new Fault.Drain();
             }
             case "connection_stall" -> {
                 fields.allow(COMMON_FIELDS + "share delay_ms");
@@ -52,9 +57,9 @@ final class FaultParser {
             case "slow_disk" -> new Fault.SlowDisk(readDelay(fields));
             case "rule_delay" -> new Fault.RuleDelay(readDelay(fields));
             case "kill" -> {
-                fields.allow(COMMON_FIELDS + "restart_after_s disk disk_age_s");
+                fields.allow(COMMON_FIELDS + "restart_after_s disk disk_age_s limit_start");
                 Disk disk = fields.has("disk") ? fields.getEnum("disk", Disk.class) : Disk.KEEP;
-                yield new Fault.Kill(disk, disk == Disk.OLD ? fields.getNanosRange("disk_age_s") : Range.ZERO);
+                yield new Fault.Kill(disk, disk == Disk.OLD ? fields.getNanosRange("disk_age_s") : Range.ZERO, fields.getBoolean("limit_start"));
             }
             case "partition" -> {
                 fields.allow(COMMON_FIELDS + "peers one_way");

@@ -218,7 +218,7 @@ public final class FaultDriver {
                     dropFrom.addAll(partition.oneWay() ? Set.of() : injection.peerIds());
                 }
                 case Fault.ScorerError _ -> scorerThrows = true;
-                case Fault.Pause _, Fault.Kill _ -> {}
+                case Fault.Pause _, Fault.Kill _, Fault.Drain _ -> {}
             }
         }
         dropTo.remove(state.node.id());

@@ -1,5 +1,10 @@
 package io.shunt.workload.load;
 
+import io.shunt.protocol.wire.SetDraining;
+import io.shunt.workload.fault.FaultSchedule;
+import io.shunt.workload.fault.Episode;
+import io.shunt.workload.Node;
+import io.shunt.workload.Fault;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -30,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one client of a run that changes rules, activates scorers, sends the {@link LaggedSweeps} and audits the final state. It sends one
+ * The one client of a run that changes rules, activates scorers, drains nodes, sends the {@link LaggedSweeps} and audits the final state. It sends one
  * change at a time, and repeats it under its idempotency key until it is acknowledged. Only the session's loop calls it.
  */
 public final class ControlDriver {
@@ -84,10 +89,32 @@ public final class ControlDriver {
         scheduleChange(1, listener, completion);
         var activation = new CompletableFuture<@Nullable Void>();
         scheduleActivation(1, activation);
+        scheduleDrains();
         return CompletableFuture.allOf(Stream.concat(
                         Stream.of(completion, activation),
                         LaggedSweeps.createSweeps(generator).stream().map(this::scheduleSweep))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void scheduleDrains() {
+        for (Episode episode : FaultSchedule.createEpisodes(workload)) {
+            if (episode.fault().effect() instanceof Fault.Drain) {
+                for (Node node : episode.targets().resolve(/* leaderId= */ null)) {
+                    session.scheduleAt(episode.startNanos(), () -> setDraining(node, true));
+                    session.scheduleAt(Math.min(episode.endNanos(), workload.getEndNanos()), () -> setDraining(node, false));
+                }
+            }
+        }
+    }
+
+    private void setDraining(Node node, boolean isDraining) {
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId(node.id()).setDraining(isDraining))
+                .build();
+        var _ = Futures.retry(
+                session.loop(),
+                session.loop().nanoTime() + RECOVERY_TIMEOUT_NANOS,
+                () -> WireClient.of(client).callCatalog(request, ATTEMPT_TIMEOUT));
     }
 
     private CompletableFuture<@Nullable Void> scheduleSweep(Query.Sweep sweep) {

@@ -43,8 +43,6 @@ final class QueryStatistics {
     long scanCount;
     long missCount;
     long promptErrorCount;
-    long answeredScreenCount;
-    long unconfirmedScreenCount;
     long screenedRowCount;
     long flaggedRowCount;
     long laggedRowCount;
@@ -86,8 +84,8 @@ final class QueryStatistics {
             replanCount += result.replanCount();
         }
         if (sent.query() instanceof Query.Screen) {
-            answeredScreenCount++;
-            unconfirmedScreenCount += answer.isStored() ? 0 : 1;
+            run.addAnsweredScreen(sent.query(), answer.isStored());
+            windows.values().forEach(window -> window.addAnsweredScreen(sent.query(), answer.isStored()));
             screenedRowCount += result.rowCount();
             flaggedRowCount += result.rowCount() - result.verdictCounts().getOrDefault(Verdict.CLEAR, 0L);
         }

@@ -88,7 +88,8 @@ public record Report(
             double forS,
             Map<String, ClassSummary> classes,
             double offeredCpuS,
-            @Nullable Double workRatio) {}
+            @Nullable Double workRatio,
+ double unconfirmedStoreRate) {}
 
     /** Stand-in CPU time in seconds. */
     public record StageCpu(double score, double join) {}

@@ -119,7 +119,7 @@ public final class ReportBuilder {
                 statistics.run.describeReuse(reusesResults),
                 run.workRatio(),
                 statistics.replanCount,
-                ClassStatistics.computeShare(statistics.unconfirmedScreenCount, statistics.answeredScreenCount),
+                run.unconfirmedStoreRate(),
                 statistics.missCount == 0
                         ? 1
                         : ClassStatistics.computeShare(statistics.promptErrorCount, statistics.missCount),

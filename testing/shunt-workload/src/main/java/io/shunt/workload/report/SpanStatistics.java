@@ -23,6 +23,9 @@ final class SpanStatistics {
     private final RowCosts certainRows = new RowCosts();
     private final RowCosts certainDistinctRows = new RowCosts();
 
+    private long answeredScreenCount;
+    private long unconfirmedScreenCount;
+
     SpanStatistics(Workload workload, long startNanos, long endNanos) {
         this.workload = workload;
         this.startNanos = Math.min(startNanos, workload.durationNanos());
@@ -48,6 +51,13 @@ final class SpanStatistics {
                 && scheduledNanos + outcome.latencyNanos() < endNanos - SAMPLING_MARGIN_NANOS) {
             certainRows.addAll(outcome.offeredRows());
             certainDistinctRows.addAll(outcome.newRows());
+        }
+    }
+
+    void addAnsweredScreen(Query query, boolean isStored) {
+        if (contains(query)) {
+            answeredScreenCount++;
+            unconfirmedScreenCount += isStored ? 0 : 1;
         }
     }
 
@@ -78,7 +88,8 @@ final class SpanStatistics {
                 (endNanos - startNanos) / 1e9,
                 mapClasses(ClassStatistics::createSummary),
                 offeredRows.getTotalNanos() / 1e9,
-                null);
+                null,
+ClassStatistics.computeShare(unconfirmedScreenCount, answeredScreenCount));
     }
 
     <T> Map<String, T> mapClasses(Function<ClassStatistics, T> mapper) {
