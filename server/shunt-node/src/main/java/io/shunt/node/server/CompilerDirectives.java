@@ -80,13 +80,21 @@ final class CompilerDirectives {
 
     /** Lets C2 compile the code of {@code role}. That code waits for it, so a busy machine gets the same result. */
     static void beginWarmUp(NodeRole role) throws IOException {
+        restrictC2(streamPatterns(role), /* isBlocking= */ true);
+    }
+
+    /** Lets C2 compile the code of {@code role} in the background, for a node that serves without a warm-up. */
+    static void compileInBackground(NodeRole role) throws IOException {
+        restrictC2(streamPatterns(role), /* isBlocking= */ false);
+    }
+
+    private static Stream<String> streamPatterns(NodeRole role) {
         List<String> rolePatterns = switch (role) {
             case COORDINATOR -> COORDINATOR_PATTERNS;
             case INTAKE -> INTAKE_PATTERNS;
             default -> List.of("io/shunt/worker/*.*");
         };
-        restrictC2(
-                Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream), /* isBlocking= */ true);
+return Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream);
     }
 
     /** C2 may still replace its own code, which the JVM discards when a path such as an error's first runs. */

@@ -20,8 +20,10 @@ final class DataDirectory implements AutoCloseable {
     private static final List<String> ID_FILE_NAMES = List.of("node.id", "node.id.copy");
 
     private final FileChannel lockFile;
+    private final boolean isNew;
 
     DataDirectory(Path directory, String nodeId) throws IOException {
+        isNew = Files.notExists(directory.resolve("node.lock"));
         DurableFiles.createDirectories(directory);
         lockFile =
                 FileChannel.open(directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -34,6 +36,11 @@ final class DataDirectory implements AutoCloseable {
             lockFile.close();
             throw e;
         }
+    }
+
+    /** Returns whether no process has opened the directory before. */
+    boolean isNew() {
+        return isNew;
     }
 
     /** Damage can turn one id into another, so the marker decides unless both files agree. Without a marker, either file suffices. */

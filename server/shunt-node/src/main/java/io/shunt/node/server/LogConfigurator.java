@@ -1,5 +1,8 @@
 package io.shunt.node.server;
 
+import org.slf4j.Marker;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -66,12 +69,20 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         install(context, start(context, queue), Level.INFO);
     }
 
-    /** Logs only errors until the returned object is closed. */
+    /** Logs only the errors of this thread, and of the threads that it starts, until the returned object is closed. */
     public static Closeable muteLog() {
-        var logger = (Logger) LoggerFactory.getLogger(BASE_PACKAGE);
-        Level level = logger.getLevel();
-        logger.setLevel(Level.ERROR);
-        return () -> logger.setLevel(level);
+        var isMuted = new InheritableThreadLocal<Boolean>();
+        isMuted.set(true);
+        var filter = new TurboFilter() {
+            @Override
+            public FilterReply decide(
+                    Marker marker, Logger logger, Level level, String format, Object[] arguments, Throwable failure) {
+                return isMuted.get() == null || level.isGreaterOrEqual(Level.ERROR) ? FilterReply.NEUTRAL : FilterReply.DENY;
+            }
+        };
+        var context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        context.addTurboFilter(start(context, filter));
+        return () -> context.getTurboFilterList().remove(filter);
     }
 
     private static Level getLevel(Level defaultLevel) {

@@ -2,7 +2,6 @@ package io.shunt.node.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.shunt.http.HttpWarmUp;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.transport.HostResolver;
@@ -17,6 +16,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final String WARMING_UP = "warming up";
 
     private NodeMain() {}
 
@@ -43,11 +44,18 @@ public final class NodeMain {
                     "%1$s has no replica_groups; run: shunt cluster init %1$s".formatted(options.clusterFile()));
         }
         var stopRequested = new CountDownLatch(1);
-        try (var _ = new DataDirectory(options.dataDirectory(), options.nodeId())) {
-            warmUp(clusterFile, member, options);
+        try (var directory = new DataDirectory(options.dataDirectory(), options.nodeId())) {
+            var warmUp = new WarmUpSchedule(new JvmWarmUp(clusterFile.config(), member, options.faultFile() != null));
+            if (JvmWarmUp.CONFINES_C2 && !directory.isNew() && PeerProbe.areMostPeersDown(clusterFile.config(), member)) {
+                LOG.info("Listening before the warm-up, because most nodes with role={} are down", member.role());
+                warmUp.defer();
+            } else {
+                writeStatus(options, WARMING_UP, /* isNew= */ true);
+                warmUp.runNow();
+            }
             try (var server = new NodeServer(clusterFile, member, options)) {
                 delayShutdownForDrain(stopRequested);
-                reportReadiness(server, options, stopRequested);
+                reportReadiness(server, warmUp, options, stopRequested);
                 var heapLimiter = new HeapLimiter();
                 while (!stopRequested.await(HeapLimiter.drawCheckIntervalMillis(), MILLISECONDS)) {
                     // A full collection would free none of these rows, and stall screens while it visits them.
@@ -60,32 +68,6 @@ public final class NodeMain {
         }
         LOG.info("Stopped");
         halt(0);
-    }
-
-    private static void warmUp(ClusterFile clusterFile, MemberConfig member, NodeOptions options)
-            throws IOException, InterruptedException {
-        int roundCount = Integer.getInteger("shunt.warmUpRounds", 0);
-        if (roundCount == 0) {
-            return;
-        }
-        writeStatus(options, "warming up", /* isNew= */ true);
-        boolean confinesC2 = Boolean.getBoolean("shunt.confinesC2");
-        if (confinesC2) {
-            CompilerDirectives.beginWarmUp(member.role());
-        }
-        int answeredCount;
-        // The log would show the synthetic cluster's events as if they were this node's.
-        try (var _ = LogConfigurator.muteLog()) {
-            answeredCount = WarmUp.run(clusterFile.config(), member.role(), options.faultFile() != null, roundCount);
-            if (member.httpAddress() != null) {
-                HttpWarmUp.run();
-            }
-        }
-        if (confinesC2) {
-            CompilerDirectives.endWarmUp();
-        }
-        System.gc();
-        LOG.info("Warmed up with {} queries", answeredCount);
     }
 
     /** The JVM ends when its shutdown hooks return, so this hook waits for the main thread, which halts the JVM. */
@@ -102,7 +84,7 @@ public final class NodeMain {
     }
 
     /** Reports each change of what the node waits for, until it is ready. */
-    private static void reportReadiness(NodeServer server, NodeOptions options, CountDownLatch stopRequested)
+    private static void reportReadiness(NodeServer server, WarmUpSchedule warmUp, NodeOptions options, CountDownLatch stopRequested)
             throws IOException, InterruptedException {
         String loggedStatus = "";
         String writtenStatus = "";
@@ -111,6 +93,10 @@ public final class NodeMain {
             String status = server.readStatus();
             if (status.equals(StatusFile.READY)) {
                 server.checkClusterFile();
+            }
+            if (!warmUp.pollIsFinished(status.equals(StatusFile.READY), server::countWorkItems, System.nanoTime())
+                    && status.equals(StatusFile.READY)) {
+                status = WARMING_UP;
             }
             if (!status.equals(writtenStatus) && writeStatus(options, status, !status.equals(loggedStatus))) {
                 writtenStatus = status;

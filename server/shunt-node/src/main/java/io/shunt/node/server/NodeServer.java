@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -151,6 +152,15 @@ final class NodeServer implements MonitorServer.Source, AutoCloseable {
         if (!state.getLineage().getAwaitsRestore()) {
             clusterFile.checkSettings(state);
         }
+    }
+
+    /** Returns the sum of the queries, tasks and written rows that this process has received. */
+    long countWorkItems() {
+        return (long) readMetrics().entrySet().stream()
+                .filter(metric -> Stream.of("queries_total", "tasks_total", "storage_written_rows_total")
+                        .anyMatch(metric.getKey()::startsWith))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
     }
 
     boolean holdsManyRows() {

@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import java.util.function.BooleanSupplier;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -57,15 +58,14 @@ final class WarmUp {
     }
 
     /** Returns the number of regular queries that were answered. A failure only shortens the warm-up. */
-    static int run(ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount)
+    static int run(ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount, BooleanSupplier isCancelled)
             throws IOException, InterruptedException {
-        // Otherwise the first scan with a Han letter would wait about 300 ms for ICU's transforms to load.
-        ScanFilter.validate(Conditions.builder().party("華").build());
+        loadTransforms();
         try (var cluster = new WarmUpCluster(role, enablesFaults);
                 ShuntClient client = connectClient(cluster.start(config))) {
             var warmUp = new WarmUp(cluster, client);
             try {
-                warmUp.runRounds(roundCount);
+                warmUp.runRounds(roundCount, isCancelled);
             } catch (CompletionException e) {
                 LOG.error("The warm-up ended early", e);
             }
@@ -73,11 +73,16 @@ final class WarmUp {
         }
     }
 
+    /** Otherwise the first scan with a Han letter would wait about 300 ms for ICU's transforms to load. */
+    static void loadTransforms() {
+        ScanFilter.validate(Conditions.builder().party("華").build());
+    }
+
     private static ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
         return ShuntClient.connect(endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate());
     }
 
-    private void runRounds(int roundCount) throws IOException, InterruptedException {
+    private void runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!cluster.isReady() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(10);
@@ -90,7 +95,7 @@ final class WarmUp {
                                 .build(),
                         TIMEOUT)
                 .join();
-        for (int round = 0; round < roundCount; round++) {
+        for (int round = 0; round < roundCount && !isCancelled.getAsBoolean(); round++) {
             answeredCount += runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 changeRules(RULES_PER_CHANGE);
