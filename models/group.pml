@@ -29,6 +29,7 @@
  *   EARLY_DELETE          a removed member deletes the row before the change is complete
  *   SMALL_READ_QUORUM     the new read quorum applies before the change is complete
  *   EARLY_COMPLETION      the change is complete without the reports of a write quorum
+ *   NO_LATE_MERGE         a member without which a change was completed answers without a recovery
  *   ANY_LATER_EPOCH       a member answers in any epoch after the reader's previous one
  */
 #if defined(SHRINK)
@@ -121,7 +122,7 @@ inline learn_configuration(i) {
         clear_progress(i);
         if
 #if !defined(NO_COPY_ON_RETURN) && !defined(RETIRED_READ)
-        :: !HAS(sources[epoch], i) && !(node_epoch[i] == previous_epoch[epoch] && HAS(members[node_epoch[i]] & members[epoch], i)) ->
+        :: !(is_changing && node_epoch[i] == previous_epoch[epoch] && HAS(members[node_epoch[i]] & (members[epoch] | sources[epoch]), i)) ->
             REMOVE(serving, i)
 #endif
         :: else
@@ -152,6 +153,7 @@ inline merge_row(i, j) {
 #define IS_SOURCE (HAS(sees_change, i) && HAS(sources[E], i))
 #define IS_JOINING (HAS(sees_change, i) && IS_MEMBER && !HAS(sources[E], i))
 #define IS_RECOVERING (i == restarted && is_recovering)
+#define LACKING_PEERS ((~has_row | (1 << restarted)) & ~(1 << i))
 #define PARTICIPATES(j) (HAS(members[node_epoch[j]], j) || (HAS(sees_change, j) && HAS(sources[node_epoch[j]], j)))
 
 #ifdef NO_FENCE
@@ -268,6 +270,16 @@ end:
         ADD(serving, i);
         reported = reported | ((E == epoch && is_changing && HAS(has_copied, i)) << i)
     }
+    /* A change may have been completed without this member, which recovers from the peers that are least likely to have the row. */
+    :: d_step {
+        PARTICIPATES(i) && !IS_JOINING && !HAS(serving, i) && !IS_RECOVERING ->
+#ifndef NO_LATE_MERGE
+        has_row = has_row | (((IS_MEMBER && COUNT(members[E] & LACKING_PEERS) < READ_QUORUM(E))
+            || (IS_SOURCE && COUNT(sources[E] & LACKING_PEERS) < source_quorum[E])) << i);
+        has_purged = has_purged | ((has_purged != 0) << i);
+#endif
+        ADD(serving, i)
+    }
     :: d_step { !IS_MEMBER && MAY_DELETE -> REMOVE(has_row, i) }
 
     /* A restart on an intact disk is a special case: the node only stops answering for a while. */
@@ -318,7 +330,7 @@ end:
         reported = 0
     }
     :: d_step {
-        is_changing && (members[epoch] & ~sources[epoch] & ~reported) == 0 && HAS_ENOUGH_REPORTS ->
+        is_changing && HAS_ENOUGH_REPORTS ->
         is_changing = false;
         reported = 0
     }

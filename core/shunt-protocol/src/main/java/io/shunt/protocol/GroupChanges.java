@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
@@ -81,11 +82,23 @@ public final class GroupChanges {
                 .build();
     }
 
-    /** {@code hasCopied} tests whether a member has reported the end of its copy in the group's epoch. */
-    public static boolean canCompleteChange(ReplicaGroup group, Predicate<String> hasCopied) {
+    /**
+     * Safety needs only the copies of a write quorum. The change also waits for each joining member that has not failed.
+     *
+     * @param hasCopied tests whether a member has reported the end of its copy in the group's epoch
+     */
+    public static boolean canCompleteChange(ReplicaGroup group, Predicate<String> hasCopied, Predicate<String> hasFailed) {
         return group.hasChange()
-                && group.getReplicasList().stream().allMatch(id -> hasCopied.test(id) || !isJoining(group, id))
+                && group.getReplicasList().stream().allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id))
                 && group.getReplicasList().stream().filter(hasCopied).count() >= group.getWriteQuorum();
+    }
+
+    /** Returns whether one member's {@code copies} report the end of its copy in the epoch of {@code group}. */
+    public static boolean hasCopied(ReplicaGroup group, List<GroupCopyProgress> copies) {
+        return copies.stream()
+                .anyMatch(copy -> copy.getGroupId() == group.getId()
+                        && copy.getGroupEpoch() == group.getEpoch()
+                        && copy.getIsComplete());
     }
 
     public static ReplicaGroup completeChange(ReplicaGroup group) {

@@ -55,22 +55,18 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     }
 
     final IncarnationTracker incarnations;
+    final ReplicaResponder responder;
     ReplicaGroup group;
 
-    private final NodeContext context;
     private final EventLoop loop;
     private final String ownId;
     private final ScanStore store;
-    private final PageReader reader;
     private final TopologyPinner pinner;
     private final Runnable onReady;
     private final LossPolicy loss;
     private final PeerMerges merges;
     private final LongAdder repairedRowCounter;
-    /** The latest request of each peer that awaits a durable state. */
-    private final NavigableMap<String, RepairRequest> deferredRequestByPeerId = new TreeMap<>();
-    /** The replicas, this one included, that have rows which sweeps cannot find. */
-    private final Set<String> nodeIdsWithMisplacedRows = new HashSet<>();
+    private final MisplacedRows misplacedRows;
 
     private ReplicaState state = ReplicaState.OPENING;
     private Origin origin = Origin.EMPTY_DISK;
@@ -80,7 +76,6 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     /** Present while this node is a member of a group with a pending change. */
     private @Nullable GroupCopy copy;
 
-    private long topologyEpoch;
     private long mergedRowCount;
     private Cancellable timer = () -> {};
 
@@ -91,18 +86,18 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
             TopologyPinner pinner,
             ReplicaGroup group,
             Runnable onReady) {
-        this.context = context;
         this.loop = context.loop();
         this.ownId = context.nodeId();
         this.store = store;
-        this.reader = reader;
+        this.responder = new ReplicaResponder(context, store, reader, this);
+        this.misplacedRows = new MisplacedRows(ownId);
         this.pinner = pinner;
         this.group = group;
         this.onReady = onReady;
         this.incarnations = new IncarnationTracker(context, store.state, group.getId(), this);
         this.loss = new LossPolicy(loop, store, group.getId());
         this.merges = new PeerMerges(loop, store, reader, this, group.getId());
-        this.recovery = new Recovery(group, ownId, loop.nanoTime());
+        this.recovery = new Recovery(group, ownId, /* isFirstInEpoch= */ false, loop.nanoTime());
         this.handoff = new Handoff(group);
         this.repairedRowCounter = context.metrics().getCounter("storage_repaired_rows_total");
     }
@@ -115,7 +110,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
      */
     void open(boolean isStarted, boolean isAdded) {
         if (!store.acceptsLoss()
-                && (!followsEpoch(group, store.state.getEpoch(group.getId()))
+                && (!GroupSuccession.followsEpoch(group, store.state.getEpoch(group.getId()), ownId)
                         || incarnations.history.hasServedLargerGroup(group, ownId))) {
             state = ReplicaState.OUTDATED;
             return;
@@ -139,32 +134,23 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         restartRecovery();
     }
 
-    /** Returns false if the catalog has lost {@code knownEpoch}. A joining member copies every row, whatever it has served. */
-    private boolean followsEpoch(ReplicaGroup next, long knownEpoch) {
-        return next.getEpoch() == knownEpoch
-                || (next.getEpoch() > knownEpoch
-                        && (!next.hasChange()
-                                || next.getChange().getPreviousEpoch() >= knownEpoch
-                                || GroupChanges.isJoining(next, ownId)));
-    }
-
     /** Continues under {@code next} and returns true, unless it redefines the group, or removes this node or adds it again. */
     boolean tryReconfigure(ReplicaGroup next) {
         if (next.equals(group)) {
             return true;
         }
-        boolean isCompletion = group.hasChange() && next.equals(GroupChanges.completeChange(group));
-        boolean hasStayed = GroupChanges.isJoining(next, ownId)
-                ? isMember() && next.getChange().getPreviousEpoch() == group.getEpoch()
-                : GroupChanges.listParticipants(next).contains(ownId);
-        if (!state.exchangesMessages()
-                || !hasStayed
-                || !next.getStationsList().equals(group.getStationsList())
-                || !(isCompletion || (next.getEpoch() > group.getEpoch() && followsEpoch(next, group.getEpoch())))) {
+        if (!state.exchangesMessages() || !GroupSuccession.canContinue(group, next, ownId)) {
             return false;
         }
+        boolean isCompletion = next.getEpoch() == group.getEpoch();
+        boolean mayHaveMissedCopy = GroupSuccession.skipsConfiguration(group, next)
+                || (state == ReplicaState.JOINING && !GroupChanges.isJoining(next, ownId));
+        if (mayHaveMissedCopy) {
+            // A change can be completed without a failed joining member, even one that has never heard of it.
+            requireMerges();
+        }
         adoptGroup(next);
-        if (!state.isServing()) {
+        if (!state.isServing() || mayHaveMissedCopy) {
             // Peers that were merged before a change was complete need not have had the rows of earlier epochs.
             restartRecovery();
         } else if (isCompletion) {
@@ -183,8 +169,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         peerIds = participantIds.stream().filter(id -> !id.equals(ownId)).toList();
         incarnations.adoptGroup(group);
         merges.setParticipants(participantIds, ownId);
-        nodeIdsWithMisplacedRows.retainAll(participantIds);
-        deferredRequestByPeerId.values().removeIf(request -> request.getGroupEpoch() != group.getEpoch());
+        misplacedRows.retainNodes(participantIds);
+        responder.dropRequestsOfOtherEpochs();
     }
 
     void retire() {
@@ -194,18 +180,10 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         timer.cancel();
     }
 
-    /** While any replica has misplaced rows, all refuse reads, because the rows may belong to this group's stations. */
-    void setMisplacedRows(boolean hasMisplacedRows, long newTopologyEpoch) {
-        boolean isNewEpoch = newTopologyEpoch != topologyEpoch;
-        topologyEpoch = newTopologyEpoch;
-        if (recordMisplacedRows(ownId, hasMisplacedRows) || (hasMisplacedRows && isNewEpoch)) {
+    void setMisplacedRows(boolean hasMisplacedRows, long topologyEpoch) {
+        if (misplacedRows.recordOwnCheck(hasMisplacedRows, topologyEpoch)) {
             exchangeStatus();
         }
-    }
-
-    /** Returns whether that is a change. */
-    private boolean recordMisplacedRows(String nodeId, boolean hasMisplacedRows) {
-        return hasMisplacedRows ? nodeIdsWithMisplacedRows.add(nodeId) : nodeIdsWithMisplacedRows.remove(nodeId);
     }
 
     @Override
@@ -240,7 +218,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     private void registerInEpoch() {
         merges.cancelMerge();
         loss.recordRecoveryStart();
-        recovery = new Recovery(group, ownId, loop.nanoTime());
+        recovery = new Recovery(group, ownId, /* isFirstInEpoch= */ state.isServing() || isNewMember(), loop.nanoTime());
         handoff = new Handoff(group);
         copy = null;
         if (group.hasChange() && isMember() && state != ReplicaState.DISCOVERING) {
@@ -306,12 +284,12 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     boolean canAnswerReads(long fromSecond) {
         boolean hasRows =
                 state.isServing() || (isNewMember() && copy != null && fromSecond >= copy.getCopiedFromSecond());
-        return hasRows && store.isLoaded() && isMember() && nodeIdsWithMisplacedRows.isEmpty() && !mayHaveLostRows();
+        return hasRows && store.isLoaded() && isMember() && misplacedRows.isEmpty() && !mayHaveLostRows();
     }
 
     /** Returns whether a serving replica must first merge from a further peer, which may have the only copy of a commit. */
     boolean mayHaveLostRows() {
-        return incarnations.rollbacks.mayHaveLostRows() && !loss.isLossAccepted();
+        return incarnations.rollbacks.mayHaveLostRows() && !store.acceptsLoss();
     }
 
     @Nullable
@@ -341,46 +319,11 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                 .formatted(group.getId(), recovery.describeProgress(), mergedRowCount, merges.countMissingRows());
     }
 
-    boolean isBusy(RowQuery query) {
-        return isServing() && reader.isBusy(query);
-    }
-
-    /**
-     * Calls {@code onPage} once, with null if the page cannot be read. A cursor is valid only in the incarnation that issued
-     * it, because it points into that incarnation's cache or segments.
-     */
-    void readPage(
-            RowQuery query,
-            SliceSource.@Nullable RowVisitor visitor,
-            PageReader.Priority priority,
-            Consumer<@Nullable RowPage> onPage) {
-        long incarnation = getIncarnation();
-        if (!store.isLoaded()
-                || incarnation == 0
-                || (query.hasCursor() && query.getCursor().getIncarnation() != incarnation)) {
-            onPage.accept(null);
-            return;
-        }
-        RowQuery namedQuery =
-                query.toBuilder().addAllStationNames(group.getStationsList()).build();
-        reader.read(group.getId(), namedQuery, visitor, priority, page -> {
-            if (page == null || !store.isLoaded() || incarnation != getIncarnation() || state == ReplicaState.RETIRED) {
-                onPage.accept(null);
-            } else if (page.hasNextCursor()) {
-                onPage.accept(page.toBuilder()
-                        .setNextCursor(page.getNextCursor().toBuilder().setIncarnation(incarnation))
-                        .build());
-            } else {
-                onPage.accept(page);
-            }
-        });
-    }
-
     void onRequest(String peerId, RepairRequest request) {
         if (!learnStatus(peerId, request.getGroupEpoch(), request.getStatus())) {
             return;
         }
-        deferredRequestByPeerId.put(peerId, request);
+        responder.deferRequest(peerId, request);
         if (isStarting() && request.getRequestId() == 0 && !incarnations.isEchoedBy(request.getStatus())) {
             // The peer has just started, so it missed the announcement.
             sendStatus(peerId::equals);
@@ -402,10 +345,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (!state.exchangesMessages() || !store.isOpen() || !store.state.isSaved()) {
             return;
         }
-        while (!deferredRequestByPeerId.isEmpty()) {
-            var entry = deferredRequestByPeerId.pollFirstEntry();
-            answerRequest(entry.getKey(), entry.getValue());
-        }
+        responder.answerDeferredRequests();
         if (!recovery.isAnnounced) {
             recovery.isAnnounced = true;
             announceIncarnation();
@@ -537,7 +477,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     @Override
     public void sendRequest(String peerId, RepairRequest.Builder request) {
         request.setGroupId(group.getId()).setGroupEpoch(group.getEpoch()).setStatus(createStatus());
-        send(peerId, StorageMessage.newBuilder().setRepairRequest(request));
+        responder.sendToPeer(peerId, StorageMessage.newBuilder().setRepairRequest(request));
     }
 
     @Override
@@ -591,10 +531,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
             return false;
         }
         store.clocks.recordTime(peerId, status.getWallTimeMillis());
-        // A peer with an earlier topology takes the rows of later groups as misplaced.
-        if (!status.getHasMisplacedRows() || status.getTopologyEpoch() >= topologyEpoch) {
-            recordMisplacedRows(peerId, status.getHasMisplacedRows());
-        }
+        misplacedRows.recordPeerStatus(peerId, status);
         if (!knowsFeedHorizon()) {
             store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
         }
@@ -608,9 +545,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
-                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos())
-                .setHasMisplacedRows(nodeIdsWithMisplacedRows.contains(ownId))
-                .setTopologyEpoch(topologyEpoch);
+                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos());
+        misplacedRows.addToStatus(status);
         incarnations.addToStatus(status);
         return status.build();
     }
@@ -629,43 +565,16 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         return state == ReplicaState.SERVING && store.isLoaded();
     }
 
-    private void answerRequest(String peerId, RepairRequest request) {
+    /** Returns a reply with this replica's state, and no result. */
+    RepairReply.Builder createReply() {
         boolean isTrusted = isTrustedByPeers();
-        RepairReply.Builder reply = RepairReply.newBuilder()
+        return RepairReply.newBuilder()
                 .setGroupId(group.getId())
                 .setGroupEpoch(group.getEpoch())
                 .setStatus(createStatus())
-                .setRequestId(request.getRequestId())
                 .setRowCount(store.index.getRowCount(group.getId()))
                 .setReady(isTrusted)
                 .setSuspect((!isTrusted && (!hasEarlierIncarnation() || loss.hasLostRows())) || mayHaveLostRows());
-        if (request.hasRowQuery()) {
-            var priority = request.getIsForCopy() ? PageReader.Priority.COPY : PageReader.Priority.MERGE;
-            readPage(request.getRowQuery(), null, priority, page -> {
-                if (page != null) {
-                    reply.setRowPage(page);
-                }
-                sendReply(peerId, reply);
-            });
-            return;
-        }
-        if (store.isLoaded() && request.hasDigestQuery()) {
-            reply.setDigestPage(Digests.answerQuery(
-                    store.index.getBuckets(group.getId()), request.getDigestQuery(), loop.nanoTime()));
-        }
-        sendReply(peerId, reply);
-    }
-
-    private void sendReply(String peerId, RepairReply.Builder reply) {
-        reply.setWatermarkSecond(store.state.getWatermarkSecond());
-        send(peerId, StorageMessage.newBuilder().setRepairReply(reply));
-    }
-
-    /** Sends replies to the topology's address too, so that a replaced node that is still running cannot register. */
-    private void send(String peerId, StorageMessage.Builder message) {
-        context.network()
-                .getPeer(peerId)
-                .send(Envelope.newBuilder().setStorage(message).build());
     }
 
     private void scheduleTimer() {
@@ -687,7 +596,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (loss.isLossAccepted()) {
             incarnations.rollbacks.clearStarts();
         }
-        if (!nodeIdsWithMisplacedRows.isEmpty() || needsHandoff()) {
+        if (!misplacedRows.isEmpty() || needsHandoff()) {
             exchangeStatus();
         }
         if (isStarting()) {

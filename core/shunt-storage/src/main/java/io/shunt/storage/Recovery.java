@@ -46,6 +46,7 @@ final class Recovery {
     /** The members first, unless this replica is leaving. */
     private final List<PeerSet> peerSets = new ArrayList<>();
 
+    private final boolean isFirstInEpoch;
     private final long startNanos;
     private final Set<String> registeredPeerIds = new HashSet<>();
     private final Set<String> intactPeerIds = new HashSet<>();
@@ -55,7 +56,9 @@ final class Recovery {
     /** Whether the incarnation is durable, and was sent to the peers. */
     boolean isAnnounced;
 
-    Recovery(ReplicaGroup group, String ownId, long startNanos) {
+    /** {@code isFirstInEpoch} is true if no earlier incarnation can have acknowledged a write in the epoch of {@code group}. */
+    Recovery(ReplicaGroup group, String ownId, boolean isFirstInEpoch, long startNanos) {
+        this.isFirstInEpoch = isFirstInEpoch;
         this.startNanos = startNanos;
         addPeerSet(group.getReplicasList(), ownId, group.getReplicasCount() - group.getWriteQuorum() + 1);
         addPeerSet(group.getChange().getSourcesList(), ownId, group.getChange().getSourceQuorum());
@@ -118,8 +121,9 @@ final class Recovery {
                         peers.countPeers(id -> !mergedSuspectPeerIds.contains(id)) < peers.intersectingCount());
     }
 
+    /** The first incarnation in an epoch invalidates no acknowledgement, so it needs only a peer that every later one asks. */
     boolean isRegistered() {
-        return isRegisteredIn(peerSets.getFirst());
+        return isFirstInEpoch ? knowsEarlierIncarnations() : isRegisteredIn(peerSets.getFirst());
     }
 
     private boolean isRegisteredIn(PeerSet peers) {

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.wire.IntakeHealth;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -430,7 +431,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .setPartitionIndex(slice.getPartitionIndex())
                 .getRangeBuilder()
                 .setFromNanos(fromNanos);
-        replica.readPage(query.build(), visitor, PageReader.Priority.QUERY, page -> {
+        replica.responder.readPage(query.build(), visitor, PageReader.Priority.QUERY, page -> {
             ScanPage.Status refusal = store.purgePolicy.checkRange(requestedRange, slice.getSkipsExpiredRows());
             if (refusal != null) {
                 onPage.accept(createEmptyPage(refusal));
@@ -438,7 +439,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
             } else if (page == null || findReadableReplica(slice.getRange()) == null) {
                 onPage.accept(createEmptyPage(
-                        replica.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
+                        replica.responder.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
             } else {
                 ScanPage.Builder result = ScanPage.newBuilder()
                         .setStatus(page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE)
@@ -501,6 +502,21 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .map(GroupReplica::describeCopy)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns what the catalog leader needs to place replicas. A group's size is its share of this disk's rows. */
+    public IntakeHealth.Builder describeHealth() {
+        // With a premature watermark, the store would discard copied rows.
+        boolean canCopy = store.isLoaded() && !store.purgePolicy.isPremature(store.state.getWatermarkSecond());
+        IntakeHealth.Builder health = IntakeHealth.newBuilder()
+                .addAllCopies(listCopies())
+                .setSpareBytes(canCopy ? store.freeSpace.pollSpareBytes() : 0);
+        long rowCount = store.state.getGroupIds().stream().mapToLong(store.index::getRowCount).sum();
+        double bytesPerRow = (double) store.getSegmentBytes() / (double) Math.max(1, rowCount);
+        replicaByGroupId.keySet().stream()
+                .filter(this::isGroupReady)
+                .forEach(groupId -> health.putBytesByReadyGroupId(groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
+        return health;
     }
 
     private boolean isGroupRecovered(int groupId) {

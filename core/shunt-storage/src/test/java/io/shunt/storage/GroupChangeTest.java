@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static org.assertj.core.api.Assertions.within;
 import static io.shunt.protocol.wire.ScanPage.Status.COMPLETE;
 import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static io.shunt.storage.TestCluster.COORDINATOR_ID;
@@ -238,6 +239,76 @@ class GroupChangeTest {
 
         assertThat(cluster.getGroup().hasChange()).isFalse();
         assertThat(List.of(E, F)).allMatch(index -> cluster.readKeys(index).equals(keys));
+    }
+
+    /** NO_LATE_MERGE. A sweep from before the completion may have read a member that had not copied yet. */
+    @Test
+    void memberThatMissedItsRemovalAndReturnMergesBeforeItAnswers() {
+        cluster.nodeIdsWithoutCatalog.add(getId(D));
+        announceChange(3, A, B, C, E);
+        storeWithout(C);
+        cluster.failedNodeIds.add(getId(D));
+        announceChange(3, A, B, C, D);
+        assertThat(cluster.getGroup().hasChange()).isFalse();
+
+        Cancellable heldCopy = holdRowPagesTo(D);
+        cluster.nodeIdsWithoutCatalog.clear();
+        cluster.announceTopology();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.readStatus(D)).isEqualTo(UNAVAILABLE);
+        heldCopy.cancel();
+        cluster.waitUntilAllReady();
+        assertThat(cluster.readKeys(D)).isEqualTo(keys);
+    }
+
+    /** NO_LATE_MERGE. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joiningMemberThatMissedTheCompletionMergesBeforeItAnswers(boolean restarts) {
+        storeWithout(A);
+        storeWithout(B);
+        Cancellable heldCopy = holdRowPagesTo(E);
+        announceChange(3, A, B, C, E);
+        cluster.failedNodeIds.add(getId(E));
+        cluster.runFor(Duration.ofSeconds(1));
+        if (restarts) {
+            cluster.restart(E, cluster.get(E).disk);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getGroup().hasChange()).isFalse();
+        assertThat(cluster.readStatus(E)).isEqualTo(UNAVAILABLE);
+        assertEveryReadQuorumIsComplete();
+        heldCopy.cancel();
+        cluster.waitUntilAllReady();
+        assertThat(cluster.readKeys(E)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {B, E})
+    void confirmsWritesDuringAChangeOfThreeMembersWhileOneIsDead(int deadIndex) {
+        cluster = startCluster(3, 2);
+        List.of(C, deadIndex).forEach(index -> cluster.get(index).node.crash());
+        announceChange(2, A, B, E);
+
+        keys.addAll(cluster.store(cluster.createScans(1)));
+
+        cluster.start(deadIndex, cluster.get(deadIndex).disk);
+        cluster.start(C, cluster.get(C).disk);
+        finishChange();
+    }
+
+    @Test
+    void reportsItsSpareSpaceAndTheSizeOfItsGroup() {
+        storeBacklog();
+        var _ = cluster.get(A).replica.describeHealth();
+        cluster.runFor(Duration.ofSeconds(1));
+        var health = cluster.get(A).replica.describeHealth();
+
+        assertThat(health.getSpareBytes()).isPositive().isLessThan(cluster.get(A).disk.getUsableBytes());
+        assertThat(health.getBytesByReadyGroupIdOrThrow(0))
+                .isCloseTo(cluster.get(A).getMetric("storage_disk_bytes"), within(1L));
     }
 
     /** SMALL_READ_QUORUM and EARLY_COMPLETION. Each row is on only two of the four survivors. */

@@ -56,6 +56,7 @@ class RandomFaultTest {
     private TestCluster cluster;
     private int stationCount;
     private int nodeCount;
+    private boolean abandonsMembers;
     /** The node whose disk lost rows and that has not recovered since, or -1. */
     private int badDiskIndex = -1;
 
@@ -76,6 +77,13 @@ class RandomFaultTest {
     void everyReadQuorumHoldsEveryConfirmedScanWhileTheMembersChange(int seed) {
         runFaults(seed, /* changesMembers= */ true);
         assertThat(cluster.getGroup().getEpoch()).isPositive();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyReadQuorumHoldsEveryConfirmedScanWhileChangesAreCompletedWithoutJoiningMembers(int seed) {
+        abandonsMembers = true;
+        runFaults(seed, /* changesMembers= */ true);
     }
 
     private void runFaults(int seed, boolean changesMembers) {
@@ -226,9 +234,13 @@ class RandomFaultTest {
         String staleId =
                 random.nextInt(8) == 0 ? TestCluster.COORDINATOR_ID : TestCluster.getId(random.nextInt(nodeCount));
         cluster.nodeIdsWithoutCatalog.add(staleId);
+        if (abandonsMembers) {
+ cluster.failedNodeIds.addAll(List.of(staleId, TestCluster.getId(random.nextInt(nodeCount))));
+}
         cluster.announceTopology();
         transientFaults.add(() -> {
             cluster.nodeIdsWithoutCatalog.remove(staleId);
+cluster.failedNodeIds.clear();
             cluster.announceTopology();
         });
     }

@@ -197,6 +197,9 @@ final class TestCluster {
     /** The nodes that cannot reach the catalog: their pins wait, and they learn of no change of group 0. */
     final Set<String> nodeIdsWithoutCatalog = new HashSet<>();
 
+    /** The joining members for which no change waits. */
+    final Set<String> failedNodeIds = new HashSet<>();
+
     boolean completesChanges = true;
 
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
@@ -383,7 +386,7 @@ final class TestCluster {
         if (!group.equals(getGroup())) {
             return;
         }
-        if (completesChanges && GroupChanges.canCompleteChange(group, reportedIds::contains)) {
+        if (completesChanges && GroupChanges.canCompleteChange(group, reportedIds::contains, failedNodeIds::contains)) {
             topology = new Topology(topology.getState().toBuilder()
                     .setEpoch(topology.getEpoch() + 1)
                     .setGroups(0, GroupChanges.completeChange(group))

@@ -180,7 +180,7 @@ public final class NodeAssembly implements Component {
         var replica = add(new ScanReplica(
                 context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
-        add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::isGroupReady));
+        add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::describeHealth));
         Worker worker = assembleWorker(
                 member,
                 new FilteredScanSource(

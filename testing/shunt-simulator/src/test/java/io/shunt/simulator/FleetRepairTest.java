@@ -1,5 +1,6 @@
 package io.shunt.simulator;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,6 +64,34 @@ class FleetRepairTest {
         assertThat(countRows()).isEqualTo(ROW_COUNT);
         storeScans(ROW_COUNT, 2 * ROW_COUNT);
         assertThat(countRows()).isEqualTo(2 * ROW_COUNT);
+    }
+
+    @Test
+    void nextLeaderContinuesTheRepairDelay() {
+        startCluster(1);
+        simulation.await(client.getAdmin().changeSettings(Map.of("repair_after_s", "20"), false, TIMEOUT));
+        cluster.kill(getNode("intake-0"));
+        runForSeconds(15);
+        cluster.kill(getNode(requireNonNull(cluster.findCatalogLeader())));
+        runForSeconds(3);
+        assertThat(readStatus().underReplicatedGroups()).isOne();
+
+        runForSeconds(8);
+        assertThat(readStatus().underReplicatedGroups()).isZero();
+    }
+
+    @Test
+    void suspendsRepairWhileMostNodesAreDownAndThenRestartsItsDelay() {
+        startCluster(1);
+        List<Node> pausedNodes = Stream.of(0, 1, 2, 3, 4, 5, 8).map(index -> getNode("intake-" + index)).toList();
+        pausedNodes.forEach(node -> cluster.setPaused(node, true));
+        runForSeconds(20);
+        pausedNodes.stream().limit(6).forEach(node -> cluster.setPaused(node, false));
+        runForSeconds(3);
+        assertThat(readTopology().getGroupsList()).allMatch(group -> group.getEpoch() == 0);
+
+        runForSeconds(6);
+        assertThat(readStatus().underReplicatedGroups()).isZero();
     }
 
     @Test

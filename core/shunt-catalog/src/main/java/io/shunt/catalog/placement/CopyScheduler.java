@@ -26,13 +26,15 @@ final class CopyScheduler {
     private static final int MAX_CHANGES_PER_NODE = 2;
 
     private final Topology topology;
+    private final FleetHealth health;
     private final List<Member> candidates;
     private final Map<String, Integer> stationCountByNodeId = new HashMap<>();
     private final Map<String, Integer> changeCountByNodeId = new HashMap<>();
     private final Set<String> destinationIds = new HashSet<>();
     private int remainingChangeCount;
 
-    CopyScheduler(Topology topology, List<Member> candidates) {
+    CopyScheduler(Topology topology, FleetHealth health, List<Member> candidates) {
+        this.health = health;
         this.topology = topology;
         this.candidates = candidates;
         remainingChangeCount =
@@ -61,19 +63,19 @@ final class CopyScheduler {
         return remainingChangeCount > 0 && sourceIds.stream().allMatch(this::isBelowChangeLimit);
     }
 
-    boolean hasCandidate(List<String> excludedIds) {
-        return candidates.stream().anyMatch(node -> !excludedIds.contains(node.getId()));
+    boolean hasCandidate(ReplicaGroup group, List<String> excludedIds) {
+        return candidates.stream().anyMatch(node -> !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group));
     }
 
     /**
-     * Returns the least loaded of the nodes that overlap least with {@code memberIds}. It is empty while all of those are at
+     * Returns the least loaded of the nodes with space for {@code group} that overlap least with {@code memberIds}. It is empty while all of those are at
      * their limit, because a worse spread would outlast the wait.
      */
-    Optional<String> selectDestination(List<String> memberIds, List<String> excludedIds) {
+    Optional<String> selectDestination(ReplicaGroup group, List<String> memberIds, List<String> excludedIds) {
         List<Member> members = memberIds.stream().map(this::getMember).toList();
         TreeMap<DomainOverlap, List<String>> idsByOverlap = new TreeMap<>();
         for (Member node : candidates) {
-            if (!memberIds.contains(node.getId()) && !excludedIds.contains(node.getId())) {
+            if (!memberIds.contains(node.getId()) && !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group)) {
                 idsByOverlap
                         .computeIfAbsent(DomainOverlap.computeOverlap(node, members), _ -> new ArrayList<>())
                         .add(node.getId());

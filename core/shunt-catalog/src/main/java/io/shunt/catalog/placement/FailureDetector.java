@@ -1,5 +1,6 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.wire.RepairTimers;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogMessages;
@@ -36,13 +37,23 @@ final class FailureDetector {
     private final NodeContext context;
     private final Map<String, IntakeHealth> replyByNodeId = new HashMap<>();
     private final Map<String, Duration> downtimeByNodeId = new HashMap<>();
+    private final Map<String, Duration> repairTimerByNodeId = new HashMap<>();
     private final Map<String, Long> fullDiskNanosByNodeId = new HashMap<>();
     private final Set<String> roundProberIds = new HashSet<>();
     private final Set<String> roundUnreachableIds = new HashSet<>();
     private final Map<String, IntakeHealth> roundReplyByNodeId = new HashMap<>();
 
-    FailureDetector(NodeContext context) {
+    /** Continues the {@code timers} of an earlier leader, for the nodes that stay unreachable. */
+    FailureDetector(NodeContext context, RepairTimers timers) {
         this.context = context;
+        timers.getElapsedSecondsByNodeIdMap()
+                .forEach((nodeId, seconds) -> repairTimerByNodeId.put(nodeId, Duration.ofSeconds(seconds)));
+    }
+
+    RepairTimers encodeTimers() {
+        RepairTimers.Builder timers = RepairTimers.newBuilder();
+        repairTimerByNodeId.forEach((nodeId, elapsed) -> timers.putElapsedSecondsByNodeId(nodeId, elapsed.toSeconds()));
+        return timers.build();
     }
 
     void onMessage(String senderId, CatalogMessage message) {
@@ -84,9 +95,23 @@ final class FailureDetector {
         downtimeByNodeId
                 .keySet()
                 .removeIf(nodeId -> replyByNodeId.containsKey(nodeId) || topology.findMember(nodeId) == null);
+        roundUnreachableIds.forEach(nodeId -> repairTimerByNodeId.merge(nodeId, ROUND_INTERVAL, Duration::plus));
+        repairTimerByNodeId
+                .keySet()
+                .removeIf(nodeId -> replyByNodeId.containsKey(nodeId) || topology.findMember(nodeId) == null);
+        if (areMostReplicasUnreachable(topology)) {
+            repairTimerByNodeId.clear();
+        }
         fullDiskNanosByNodeId.values().removeIf(nanos -> context.loop().nanoTime() - nanos > FULL_DISK_EXPIRY_NANOS);
         return new FleetHealth(
-                Map.copyOf(replyByNodeId), Map.copyOf(downtimeByNodeId), Set.copyOf(fullDiskNanosByNodeId.keySet()));
+                Map.copyOf(replyByNodeId), Map.copyOf(downtimeByNodeId), Map.copyOf(repairTimerByNodeId), Set.copyOf(fullDiskNanosByNodeId.keySet()));
+    }
+
+    /** That is an outage of the site, whose nodes will return. Repairs would meanwhile crowd all groups onto a few disks. */
+    private boolean areMostReplicasUnreachable(Topology topology) {
+        Set<String> replicaIds = new HashSet<>();
+        topology.getState().getGroupsList().forEach(group -> replicaIds.addAll(group.getReplicasList()));
+        return 2 * replicaIds.stream().filter(downtimeByNodeId::containsKey).count() > replicaIds.size();
     }
 
     /** A coordinator that is not in {@code proberIds} gets an empty assignment, by whose results it becomes a prober again. */

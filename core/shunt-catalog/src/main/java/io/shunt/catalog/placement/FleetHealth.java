@@ -11,10 +11,11 @@ import java.util.Set;
  * An immutable result of the {@link FailureDetector}. A node that is in neither map has not been probed yet.
  *
  * @param replyByNodeId the nodes that answered their last probe
+ * @param repairTimerByNodeId the part of each downtime that counts towards {@code repair_after_s}, under earlier leaders too
  * @param fullNodeIds the nodes on which a copy has recently lacked disk space
  */
 record FleetHealth(
-        Map<String, IntakeHealth> replyByNodeId, Map<String, Duration> downtimeByNodeId, Set<String> fullNodeIds) {
+        Map<String, IntakeHealth> replyByNodeId, Map<String, Duration> downtimeByNodeId, Map<String, Duration> repairTimerByNodeId, Set<String> fullNodeIds) {
     boolean isReachable(String nodeId) {
         return replyByNodeId.containsKey(nodeId);
     }
@@ -26,7 +27,7 @@ record FleetHealth(
 
     /** Returns whether the node is reachable, and has all rows of {@code group}. */
     boolean isServing(String nodeId, ReplicaGroup group) {
-        return getReply(nodeId).getReadyGroupIdsList().contains(group.getId())
+        return getReply(nodeId).containsBytesByReadyGroupId(group.getId())
                 && !GroupChanges.isJoining(group, nodeId);
     }
 
@@ -38,6 +39,20 @@ record FleetHealth(
 
     boolean canReceiveReplica(String nodeId) {
         return getReply(nodeId).getIsReady() && !fullNodeIds.contains(nodeId);
+    }
+
+    /** Returns whether the node's disk can take a copy of {@code group}, at the size that most of its members report. */
+    boolean hasSpaceFor(String nodeId, ReplicaGroup group) {
+        long[] byteCounts = group.getReplicasList().stream()
+                .filter(memberId -> isServing(memberId, group))
+                .mapToLong(memberId -> getReply(memberId).getBytesByReadyGroupIdOrThrow(group.getId()))
+                .sorted()
+                .toArray();
+        return getReply(nodeId).getSpareBytes() > (byteCounts.length == 0 ? 0 : byteCounts[byteCounts.length / 2]);
+    }
+
+    boolean hasCopied(String nodeId, ReplicaGroup group) {
+        return GroupChanges.hasCopied(group, getReply(nodeId).getCopiesList());
     }
 
     private IntakeHealth getReply(String nodeId) {

@@ -75,7 +75,7 @@ public final class GroupAdoption implements Component {
         ClusterState.Builder next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
         for (int index = 0; index < next.getGroupsCount(); index++) {
             ReplicaGroup group = next.getGroups(index);
-            if (GroupChanges.canCompleteChange(group, nodeId -> hasCopied(nodeId, group))) {
+            if (GroupChanges.canCompleteChange(group, nodeId -> GroupChanges.hasCopied(group, getReport(nodeId).getCopiesList()), /* hasFailed= */ _ -> false)) {
                 next.setGroups(index, GroupChanges.completeChange(group));
             } else if (undersizedGroups.contains(group) && canGrow(group)) {
                 ReplicaPlacement.planGrowth(topology, group, this::hasRecentReport)
@@ -117,13 +117,6 @@ public final class GroupAdoption implements Component {
 
     private boolean isReady(String nodeId, ReplicaGroup group) {
         return getReport(nodeId).getReadyGroupIdsList().contains(group.getId());
-    }
-
-    private boolean hasCopied(String nodeId, ReplicaGroup group) {
-        return getReport(nodeId).getCopiesList().stream()
-                .anyMatch(copy -> copy.getGroupId() == group.getId()
-                        && copy.getGroupEpoch() == group.getEpoch()
-                        && copy.getIsComplete());
     }
 
     private GroupReport getReport(String nodeId) {

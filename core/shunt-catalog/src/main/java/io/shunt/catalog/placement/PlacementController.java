@@ -1,5 +1,7 @@
 package io.shunt.catalog.placement;
 
+import java.time.Duration;
+import io.shunt.protocol.wire.RepairTimers;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicatedLog;
@@ -30,6 +32,9 @@ public final class PlacementController implements Component {
     /** A rebalance ends only on probes that followed its request, because a node may have become ready just before. */
     private static final int MIN_REBALANCE_ROUND_COUNT = 3;
 
+    /** A node may have answered, and failed again, since older timers were sent. */
+    private static final long MAX_TIMER_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+
     private final NodeContext context;
     private final ReplicatedLog log;
     private final BooleanSupplier canPropose;
@@ -40,6 +45,8 @@ public final class PlacementController implements Component {
     private @Nullable FailureDetector detector;
 
     private GroupCounts counts = GroupCounts.ZERO;
+    private RepairTimers leaderTimers = RepairTimers.getDefaultInstance();
+    private long leaderTimersNanos;
     private boolean isUpdating;
     private int rebalanceRoundCount;
 
@@ -76,6 +83,9 @@ public final class PlacementController implements Component {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         if (detector != null && (message.hasProbeResults() || message.hasGroupReport())) {
             detector.onMessage(sender.getId(), message);
+        } else if (message.hasRepairTimers()) {
+            leaderTimers = message.getRepairTimers();
+            leaderTimersNanos = context.loop().nanoTime();
         }
     }
 
@@ -87,10 +97,14 @@ public final class PlacementController implements Component {
             return;
         }
         if (detector == null) {
-            detector = new FailureDetector(context);
+            boolean areTimersRecent = context.loop().nanoTime() - leaderTimersNanos <= MAX_TIMER_AGE_NANOS;
+            detector = new FailureDetector(context, areTimersRecent ? leaderTimers : RepairTimers.getDefaultInstance());
         }
         Topology base = topology;
         FleetHealth health = detector.advanceRound(base);
+        if (health != null) {
+            sendTimers(detector.encodeTimers());
+        }
         if (health == null || isUpdating) {
             return;
         }
@@ -107,6 +121,13 @@ public final class PlacementController implements Component {
                     isUpdating = false;
                     LOG.error("cannot plan the placement of epoch={}", base.getEpoch(), exception);
                 });
+    }
+
+    private void sendTimers(RepairTimers timers) {
+        CatalogMessages.getReplicaIds(topology).stream()
+                .filter(replicaId -> !replicaId.equals(context.nodeId()))
+                .forEach(replicaId -> CatalogMessages.send(
+                        context.network().getPeer(replicaId), CatalogMessage.newBuilder().setRepairTimers(timers)));
     }
 
     private static GroupCounts countGroups(Topology topology, FleetHealth health) {

@@ -49,6 +49,7 @@ final class PlacementPlanner {
         defaultQuorums = Quorums.getDefault(remainingNodes);
         scheduler = new CopyScheduler(
                 topology,
+ health,
                 remainingNodes.stream().filter(policy::isDestinationCandidate).toList());
         next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
         shrunkGroupIds = new LinkedHashSet<>(next.getShrunkGroupIdsList());
@@ -63,6 +64,7 @@ final class PlacementPlanner {
                 .toList();
         groups.stream().filter(this::isCopying).forEach(scheduler::recordRunningChange);
         List<Consumer<ReplicaGroup>> steps = List.of(
+                this::completeWithoutFailedMembers,
                 this::shrinkGroup,
                 this::replaceMembers,
                 this::growUndersizedGroup,
@@ -95,9 +97,23 @@ final class PlacementPlanner {
                         >= group.getChange().getSourceQuorum()
                 && group.getReplicasList().stream().filter(health::isReachable).count() >= group.getWriteQuorum()
                 && group.getReplicasList().stream()
-                        .filter(nodeId -> GroupChanges.isJoining(group, nodeId))
+                        .filter(nodeId -> GroupChanges.isJoining(group, nodeId) && !policy.hasFailed(nodeId))
                         .allMatch(nodeId -> health.isReachable(nodeId)
                                 && !health.fullNodeIds().contains(nodeId));
+    }
+
+    /** Superseding the change instead would discard its leaving sources, and the progress of its other joining members. */
+    private void completeWithoutFailedMembers(ReplicaGroup group) {
+        if (hasFailedJoiningMember(group)
+                && GroupChanges.canCompleteChange(group, nodeId -> health.hasCopied(nodeId, group), policy::hasFailed)) {
+            next.setGroups(topology.getState().getGroupsList().indexOf(group), GroupChanges.completeChange(group));
+            changedGroupIds.add(group.getId());
+        }
+    }
+
+    private boolean hasFailedJoiningMember(ReplicaGroup group) {
+        return group.getReplicasList().stream()
+                .anyMatch(nodeId -> GroupChanges.isJoining(group, nodeId) && policy.hasFailed(nodeId));
     }
 
     /** Restores a spare member for writes after a zone's loss. The survivors copy only their differences, so no limit applies. */
@@ -119,8 +135,8 @@ final class PlacementPlanner {
         }
         int replicaCount = Math.clamp(remainingNodeCount, replicaIds.size(), group.getReplicasCount());
         List<String> excludedIds = new ArrayList<>(group.getReplicasList());
-        while (replicaIds.size() < replicaCount && scheduler.hasCandidate(excludedIds)) {
-            Optional<String> destinationId = scheduler.selectDestination(replicaIds, excludedIds);
+        while (replicaIds.size() < replicaCount && scheduler.hasCandidate(group, excludedIds)) {
+            Optional<String> destinationId = scheduler.selectDestination(group, replicaIds, excludedIds);
             if (destinationId.isEmpty()) {
                 return;
             }
@@ -147,8 +163,8 @@ final class PlacementPlanner {
         if (group.hasChange()) {
             // A later change cannot count the rows on this one's joining members, so only a stalled change is
             // superseded.
-            if (failedIds.stream().anyMatch(nodeId -> GroupChanges.isJoining(group, nodeId))) {
-                return failedIds;
+            if (hasFailedJoiningMember(group)) {
+                return canFinishWithoutFailedMembers(group) ? List.of() : failedIds;
             }
             return health.countServingMembers(group) > group.getReadQuorum()
                     ? listMembers(
@@ -168,6 +184,11 @@ final class PlacementPlanner {
                 .toList();
     }
 
+    private boolean canFinishWithoutFailedMembers(ReplicaGroup group) {
+        return listMembers(group, nodeId -> health.isReachable(nodeId) && !health.fullNodeIds().contains(nodeId)).size()
+                >= group.getWriteQuorum();
+    }
+
     /** Grows a group that a decommission left with every node, once one more exists. Unlike {@link GroupAdoption}, it needs no new station. */
     private void growUndersizedGroup(ReplicaGroup group) {
         int replicaCount = group.getReplicasCount() + 1;
@@ -177,7 +198,7 @@ final class PlacementPlanner {
                 && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount()))
                 && canStartOptionalChange(group)) {
             scheduler
-                    .selectDestination(group.getReplicasList(), List.of())
+                    .selectDestination(group, group.getReplicasList(), List.of())
                     .ifPresent(destinationId -> tryStartChange(
                             group,
                             Stream.concat(group.getReplicasList().stream(), Stream.of(destinationId))
@@ -197,7 +218,7 @@ final class PlacementPlanner {
         }
         List<String> replicaIds = new ArrayList<>(group.getReplicasList());
         while (replicaIds.size() < Quorums.ZONED.replicaCount()) {
-            Optional<String> destinationId = scheduler.selectDestination(replicaIds, List.of());
+            Optional<String> destinationId = scheduler.selectDestination(group, replicaIds, List.of());
             if (destinationId.isEmpty()) {
                 return;
             }
@@ -228,7 +249,7 @@ final class PlacementPlanner {
         for (String leavingId : memberIds) {
             List<String> replicaIds = new ArrayList<>(listPeers.apply(leavingId));
             String destinationId =
-                    scheduler.selectDestination(replicaIds, memberIds).orElse(null);
+                    scheduler.selectDestination(group, replicaIds, memberIds).orElse(null);
             if (destinationId == null) {
                 continue;
             }

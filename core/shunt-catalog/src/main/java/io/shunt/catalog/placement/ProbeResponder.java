@@ -1,5 +1,6 @@
 package io.shunt.catalog.placement;
 
+import java.util.function.Supplier;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
@@ -16,29 +17,19 @@ import java.util.function.IntPredicate;
 public final class ProbeResponder implements Component {
     private final String nodeId;
     private final BooleanSupplier isNodeReady;
-    private final IntPredicate isGroupReady;
-    private List<Integer> groupIds = List.of();
+    private final Supplier<IntakeHealth.Builder> describeStorage;
 
-    public ProbeResponder(String nodeId, BooleanSupplier isNodeReady, IntPredicate isGroupReady) {
+    public ProbeResponder(String nodeId, BooleanSupplier isNodeReady, Supplier<IntakeHealth.Builder> describeStorage) {
         this.nodeId = nodeId;
         this.isNodeReady = isNodeReady;
-        this.isGroupReady = isGroupReady;
-    }
-
-    @Override
-    public void onTopology(Topology topology) {
-        groupIds = topology.getState().getGroupsList().stream()
-                .filter(group -> group.getReplicasList().contains(nodeId))
-                .map(ReplicaGroup::getId)
-                .toList();
+        this.describeStorage = describeStorage;
     }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (CatalogMessages.unwrap(sender, envelope).hasIntakeProbe()) {
             IntakeHealth.Builder health =
-                    IntakeHealth.newBuilder().setNodeId(nodeId).setIsReady(isNodeReady.getAsBoolean());
-            groupIds.stream().filter(isGroupReady::test).forEach(health::addReadyGroupIds);
+                    describeStorage.get().setNodeId(nodeId).setIsReady(isNodeReady.getAsBoolean());
             CatalogMessages.send(sender, CatalogMessage.newBuilder().setIntakeHealth(health));
         }
     }

@@ -1,5 +1,6 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.wire.GroupCopyProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,8 +31,11 @@ import org.junit.jupiter.api.Test;
 
 class PlacementPlannerTest {
     private static final int REPAIR_AFTER_SECONDS = 60;
+    private static final long GROUP_BYTES = 1_000;
 
     private final Map<String, Duration> downtimeByNodeId = new HashMap<>();
+    private final Map<String, Long> spareBytesByNodeId = new HashMap<>();
+    private final Set<String> copiedNodeIds = new HashSet<>();
     private final Set<String> fullNodeIds = new HashSet<>();
     private final Set<String> recoveringNodeIds = new HashSet<>();
     private ClusterState state = ClusterState.getDefaultInstance();
@@ -117,8 +121,52 @@ class PlacementPlannerTest {
         assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-8");
 
         setDowntime(REPAIR_AFTER_SECONDS, 8);
+        copiedNodeIds.addAll(List.of("intake-1", "intake-2", "intake-3"));
         planStep();
-        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-12");
+        assertThat(state.getGroups(0).hasChange()).isFalse();
+        runToCompletion();
+        assertThat(state.getGroups(0).getReplicasList()).containsExactly("intake-1", "intake-2", "intake-3", "intake-12");
+    }
+
+    @Test
+    void keepsASpareSourceIfOneOfTwoJoiningMembersFails() {
+        createCluster(16, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0, 1);
+        planStep();
+        setDowntime(REPAIR_AFTER_SECONDS, 4);
+        copiedNodeIds.addAll(List.of("intake-2", "intake-3"));
+        planStep();
+        assertThat(state.getGroups(0).getChange().getSourcesList()).hasSize(4).contains("intake-0", "intake-1");
+
+        copiedNodeIds.add("intake-5");
+        planStep();
+        planStep();
+
+        assertThat(state.getGroups(0).getChange().getSourcesList()).hasSize(4).contains("intake-5");
+        assertThat(state.getGroups(0).getReplicasList()).doesNotContain("intake-4");
+    }
+
+    @Test
+    void supersedesAChangeThatLacksAWriteQuorum() {
+        createCluster(16, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0, 1);
+        planStep();
+        setDowntime(REPAIR_AFTER_SECONDS, 4, 5);
+        planStep();
+
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-8", "intake-9");
+    }
+
+    @Test
+    void startsNoCopyOnADiskThatCannotHoldTheGroup() {
+        createCluster(8, 4, 1);
+        IntStream.range(4, 8).forEach(index -> spareBytesByNodeId.put("intake-" + index, GROUP_BYTES - 1));
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+        assertThat(planStep()).isFalse();
+
+        spareBytesByNodeId.put("intake-6", GROUP_BYTES + 1);
+        planStep();
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-6");
     }
 
     @Test
@@ -364,15 +412,20 @@ class PlacementPlannerTest {
     /** Returns whether the topology changed. */
     private boolean planStep() {
         Map<String, IntakeHealth> replyByNodeId = new HashMap<>();
-        IntakeHealth readyReply = IntakeHealth.newBuilder()
-                .setIsReady(true)
-                .addAllReadyGroupIds(state.getStartedGroupIdsList())
-                .build();
-        state.getMembersList().forEach(node -> replyByNodeId.put(node.getId(), readyReply));
+        for (Member node : state.getMembersList()) {
+            IntakeHealth.Builder reply = IntakeHealth.newBuilder()
+                    .setIsReady(true)
+                    .setSpareBytes(spareBytesByNodeId.getOrDefault(node.getId(), 100 * GROUP_BYTES));
+            state.getStartedGroupIdsList().forEach(groupId -> reply.putBytesByReadyGroupId(groupId, GROUP_BYTES));
+            if (copiedNodeIds.contains(node.getId())) {
+                reply.addCopies(GroupCopyProgress.newBuilder().setGroupEpoch(state.getGroups(0).getEpoch()).setIsComplete(true));
+            }
+            replyByNodeId.put(node.getId(), reply.build());
+        }
         recoveringNodeIds.forEach(nodeId -> replyByNodeId.put(nodeId, IntakeHealth.getDefaultInstance()));
         replyByNodeId.keySet().removeAll(downtimeByNodeId.keySet());
         Optional<ClusterState> next = new PlacementPlanner(
-                        new Topology(state), new FleetHealth(replyByNodeId, downtimeByNodeId, fullNodeIds))
+                        new Topology(state), new FleetHealth(replyByNodeId, downtimeByNodeId, downtimeByNodeId, fullNodeIds))
                 .planNextTopology(/* mayEndRebalance= */ true);
         state = next.orElse(state);
         return next.isPresent();

@@ -42,4 +42,10 @@ public final class FreeSpace {
     public boolean isReserveReached() {
         return usableBytes >= 0 && usableBytes <= MIN_USABLE_BYTES;
     }
+
+    /** Returns the bytes above the reserve at the last check, and starts another. It is 0 before the first. */
+    public long pollSpareBytes() {
+        startCheck();
+        return Math.max(0, usableBytes - MIN_USABLE_BYTES);
+    }
 }

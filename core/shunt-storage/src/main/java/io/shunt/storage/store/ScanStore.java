@@ -151,11 +151,11 @@ public final class ScanStore implements SegmentWriter.Owner {
         metrics.registerGauge("storage_rows", index::getRowCount);
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
         metrics.registerGauge("storage_watermark_seconds", state::getWatermarkSecond);
-        metrics.registerGauge(
-                "storage_disk_bytes",
-                () -> segments.values().stream()
-                        .mapToLong(segment -> segment.length)
-                        .sum());
+        metrics.registerGauge("storage_disk_bytes", this::getSegmentBytes);
+    }
+
+    public long getSegmentBytes() {
+        return segments.values().stream().mapToLong(segment -> segment.length).sum();
     }
 
     public void start() {
