@@ -31,6 +31,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [An event loop for each core](decisions/event-loops.md)
 - [The first engine's published figures](decisions/first-engine-figures.md)
 - [1,000 machines: pins and wide sweeps](decisions/fleet-growth.md)
+- [Restarting a whole fleet](decisions/fleet-restart.md)
 - [The gateway's spool](decisions/gateway-spool.md)
 - [Versioned configurations of a replica group](decisions/group-configurations.md)
 - [Plain HTTP callers](decisions/http-forwarding.md)

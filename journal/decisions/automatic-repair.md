@@ -16,6 +16,9 @@ Nothing replaced a dead intake node. In `node-loss`, which kills four of ten rac
 Downtime counts failed rounds instead of elapsed time, so a paused leader adds none. The planner is a pure function of the topology and the
 health, and each pending operation is a field of the topology. Resuming after a change of leader therefore needs no code.
 
+Two later changes. The leader sends its repair timers to the other replicas each second, because each election restarted them; a new leader still needs three failed rounds of its own.
+And the timers stay at zero while over half of the nodes with replicas are unreachable. A limit of one rack, which would be more cautious, would leave two dead racks without repair.
+
 ## Layout
 
 Computed over all pairs and triples of 20 racks with 400 intake nodes, rack r in zone r mod 3, by a script that repeats the greedy selection of `ReplicaPlacement`.

@@ -51,9 +51,23 @@ Let s = N − W. The invariant is that at most s serving members lack a confirme
 | Old seconds bypass the cache | 38.0 | 19.3 |
 | Pages of 768 KiB instead of 256, each fetched during the previous one's commit | 18.0 | 14.1 |
 
+## An independent test
+
+A model that had not written the code read the protocol, and recorded histories on real processes: 7 or 9 intake nodes, 400,000 stored scans of 600 bytes, and copies of several seconds.
+During repairs, rebalances and four losses of a zone, it killed, paused and emptied sources, destinations, coordinators and the catalog leader, and returned old disks.
+Its 12,900 answered sweeps had to contain 9.7 million confirmed rows in all, and none was missing or repeated. Of 66,000 stores, 5 failed, each on a connection that broke.
+
+| Finding | Change |
+| --- | --- |
+| A node that lost rows and was then replaced kept that record. When it joined again and restarted, it counted as a lost disk, and two such nodes stalled a change until `accept-loss`. Seed 32 of `RandomFaultTest` showed it; the build runs 8 seeds | A node forgets the losses of a group that it has left |
+| Superseding a change because one joining member had died dropped the leaving sources, and could leave no spare one | The change completes without that member once W have copied, and an ordinary change replaces it |
+| **Spin rejected the first form of that.** The member then served without the rows, which the new quorums allow, but a sweep from before the completion could read it and a member that had not copied yet | Such a member recovers first, and so does one that has skipped a configuration (`NO_LATE_MERGE`) |
+| With N = 3, each member registered with both peers in each epoch, so one dead member stopped the writes of a change | The first incarnation in an epoch invalidates no acknowledgement, and needs only one peer that every later start asks |
+| A loss that ended by expiry let peers trust the replica up to 15 s before it raised its watermark | Both happen in one step. Found by reading, and without a test of its own |
+| A destination with a premature watermark could never finish its copy | It reports no spare space. Sources with one still delay a copy until the retention has passed it |
+
 ## Limits
 
-- Each member registers again in each epoch. With N = 3 that needs both peers, as a restart does, so a change to three members confirms no write until all three run.
 - Deleting a group's rows from a shared segment would need compaction. They expire instead.
 - A replica with a full disk cannot [hand its rows off](../bugs/full-disk-handoff.md) during a change, and waits for the completion.
 - After a forced recovery that lost a change, a member that knew it refuses to serve. Members that never knew it can answer, so the catalog must refuse the sweeps of earlier scans.

@@ -73,7 +73,8 @@ final class HostNodes implements FaultTarget, AutoCloseable {
                 cluster, control, cgroups, watchdog, executor, workload.cost().usesScorerProcess(), onWarning);
         workload.cluster().getNodes().stream()
                 .filter(node -> nodeIds.contains(node.id()))
-                .forEach(node -> processes.put(node, new NodeProcess(node.id(), environment, limitsStart(workload, node))));
+                .forEach(node ->
+                        processes.put(node, new NodeProcess(node.id(), environment, limitsStart(workload, node))));
     }
 
     private static boolean limitsStart(Workload workload, Node node) {

@@ -1,11 +1,11 @@
 package io.shunt.protocol;
 
-import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GroupChange;
 import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -87,9 +87,11 @@ public final class GroupChanges {
      *
      * @param hasCopied tests whether a member has reported the end of its copy in the group's epoch
      */
-    public static boolean canCompleteChange(ReplicaGroup group, Predicate<String> hasCopied, Predicate<String> hasFailed) {
+    public static boolean canCompleteChange(
+            ReplicaGroup group, Predicate<String> hasCopied, Predicate<String> hasFailed) {
         return group.hasChange()
-                && group.getReplicasList().stream().allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id))
+                && group.getReplicasList().stream()
+                        .allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id))
                 && group.getReplicasList().stream().filter(hasCopied).count() >= group.getWriteQuorum();
     }
 

@@ -36,8 +36,10 @@ class GroupChangesTest {
         assertThat(group.getEpoch()).isEqualTo(11);
         assertThat(GroupChanges.listCompleteMembers(group)).isEqualTo(parseIds("ABC"));
         assertThat(GroupChanges.listParticipants(group)).isEqualTo(parseIds("ABCED"));
-        assertThat(List.of("ABC", "AE", "ADE")).noneMatch(ids -> GroupChanges.canCompleteChange(group, ids::contains, _ -> false));
-        assertThat(GroupChanges.canCompleteChange(group, "ABE"::contains, _ -> false)).isTrue();
+        assertThat(List.of("ABC", "AE", "ADE"))
+                .noneMatch(ids -> GroupChanges.canCompleteChange(group, ids::contains, _ -> false));
+        assertThat(GroupChanges.canCompleteChange(group, "ABE"::contains, _ -> false))
+                .isTrue();
         assertThat(GroupChanges.listParticipants(GroupChanges.completeChange(group)))
                 .isEqualTo(parseIds("ABCE"));
     }

@@ -4,31 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.GroupChanges;
-import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.HandoffStatus;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ReplicaStatus;
-import io.shunt.protocol.wire.RowPage;
-import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.WriteAck;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
-import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -218,7 +209,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     private void registerInEpoch() {
         merges.cancelMerge();
         loss.recordRecoveryStart();
-        recovery = new Recovery(group, ownId, /* isFirstInEpoch= */ state.isServing() || isNewMember(), loop.nanoTime());
+        recovery =
+                new Recovery(group, ownId, /* isFirstInEpoch= */ state.isServing() || isNewMember(), loop.nanoTime());
         handoff = new Handoff(group);
         copy = null;
         if (group.hasChange() && isMember() && state != ReplicaState.DISCOVERING) {

@@ -24,7 +24,8 @@ final class GroupSuccession {
                 : GroupChanges.listParticipants(next).contains(ownId);
         return hasStayed
                 && next.getStationsList().equals(group.getStationsList())
-                && (isCompletion || (next.getEpoch() > group.getEpoch() && followsEpoch(next, group.getEpoch(), ownId)));
+                && (isCompletion
+                        || (next.getEpoch() > group.getEpoch() && followsEpoch(next, group.getEpoch(), ownId)));
     }
 
     /** Returns whether a change that preceded {@code next} is unknown to a node that has {@code group}. */

@@ -12,12 +12,15 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.StoreState;
+import io.shunt.protocol.wire.WriterList;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.store.ScanStore;
 import io.shunt.storage.store.StateFiles;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,8 @@ public final class ProgressWitness implements Component {
     private final BackgroundExecutor executor;
     private final RateLimiter saveLimiter = new RateLimiter(SAVE_INTERVAL_NANOS, SAVE_BURST_SIZE);
     private final Map<String, Map<Integer, GroupProgress>> progressByNodeId = new TreeMap<>();
+    private final Map<String, WriterList> writersByNodeId = new HashMap<>();
+
     /** The queries that arrived before the files were read. */
     private final Map<String, Peer> waitingSenderByNodeId = new TreeMap<>();
 
@@ -76,6 +81,9 @@ public final class ProgressWitness implements Component {
 
     /** A group that {@code report} omits keeps its entry, and so does one for which a later report has arrived first. */
     private void recordProgress(String nodeId, DiskProgress report) {
+        if (report.hasWriters()) {
+            isDirty |= !report.getWriters().equals(writersByNodeId.put(nodeId, report.getWriters()));
+        }
         Map<Integer, GroupProgress> progressByGroupId = progressByNodeId.computeIfAbsent(nodeId, _ -> new TreeMap<>());
         report.getProgressByGroupIdMap().forEach((groupId, progress) -> {
             GroupProgress known = progressByGroupId.get(groupId);
@@ -102,9 +110,10 @@ public final class ProgressWitness implements Component {
     }
 
     private DiskProgress createProgress(String nodeId) {
-        return DiskProgress.newBuilder()
-                .putAllProgressByGroupId(progressByNodeId.getOrDefault(nodeId, Map.of()))
-                .build();
+        DiskProgress.Builder progress =
+                DiskProgress.newBuilder().putAllProgressByGroupId(progressByNodeId.getOrDefault(nodeId, Map.of()));
+        Optional.ofNullable(writersByNodeId.get(nodeId)).ifPresent(progress::setWriters);
+        return progress.build();
     }
 
     private void saveChanges() {

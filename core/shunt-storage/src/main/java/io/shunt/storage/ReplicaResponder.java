@@ -1,7 +1,7 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.RepairReply;
 import io.shunt.protocol.wire.RepairRequest;
@@ -52,10 +52,14 @@ final class ReplicaResponder {
             onPage.accept(null);
             return;
         }
-        RowQuery namedQuery =
-                query.toBuilder().addAllStationNames(replica.group.getStationsList()).build();
+        RowQuery namedQuery = query.toBuilder()
+                .addAllStationNames(replica.group.getStationsList())
+                .build();
         reader.read(replica.group.getId(), namedQuery, visitor, priority, page -> {
-            if (page == null || !store.isLoaded() || incarnation != replica.getIncarnation() || replica.getState() == ReplicaState.RETIRED) {
+            if (page == null
+                    || !store.isLoaded()
+                    || incarnation != replica.getIncarnation()
+                    || replica.getState() == ReplicaState.RETIRED) {
                 onPage.accept(null);
             } else if (page.hasNextCursor()) {
                 onPage.accept(page.toBuilder()
@@ -97,7 +101,9 @@ final class ReplicaResponder {
         }
         if (store.isLoaded() && request.hasDigestQuery()) {
             reply.setDigestPage(Digests.answerQuery(
-                    store.index.getBuckets(replica.group.getId()), request.getDigestQuery(), context.loop().nanoTime()));
+                    store.index.getBuckets(replica.group.getId()),
+                    request.getDigestQuery(),
+                    context.loop().nanoTime()));
         }
         sendReply(peerId, reply);
     }

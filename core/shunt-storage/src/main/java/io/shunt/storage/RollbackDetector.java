@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class RollbackDetector {
     /** How long a start waits for a coordinator whose connection has not failed. */
     private static final long COORDINATOR_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+    /** With more coordinator loops, a start asks only those that have written to this node. */
+    private static final int MAX_UNCONDITIONAL_QUERY_COUNT = 16;
+
     private final NodeContext context;
     private final ScanStore store;
     private final Collection<GroupReplica> replicas;
@@ -53,6 +57,9 @@ final class RollbackDetector {
     private final Set<String> silentCoordinatorIds = new LinkedHashSet<>();
     /** Those of {@link #silentCoordinatorIds} for which the start still waits. */
     private final Set<String> awaitedCoordinatorIds = new LinkedHashSet<>();
+
+    /** The coordinator loops that have got a log position from this process. */
+    private final Set<String> writerIds = new LinkedHashSet<>();
 
     private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
     private final List<DiskProgress> peerProgress = new ArrayList<>();
@@ -169,18 +176,28 @@ final class RollbackDetector {
         return progress.getProgressByGroupIdOrDefault(replica.group.getId(), GroupProgress.getDefaultInstance());
     }
 
-    /** Returns the end of the last commit, or 0 if the witnesses must not hear of it. */
-    long getReportablePosition() {
-        return canReport() ? store.getCommittedPosition() : 0;
+    /** Returns the end of the last commit, for an acknowledgement to {@code writerId}, or 0 if the witnesses must not hear of it. */
+    long recordAcknowledgement(String writerId) {
+        if (!canReport()) {
+            return 0;
+        }
+        if (writerIds.add(writerId) && coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT) {
+            sendReport();
+        }
+        return store.getCommittedPosition();
     }
 
     /** Reports a commit before it is acknowledged, except under load. The {@link QuorumWriter} makes up for that. */
     void reportProgress() {
         if (canReport() && reportLimiter.tryAcquire(context.loop().nanoTime())) {
-            reportedProgress = createProgress();
-            idleIntervalCount = 0;
-            send(answeredWitnessIds, StorageMessage.newBuilder().setProgressReport(reportedProgress));
+            sendReport();
         }
+    }
+
+    private void sendReport() {
+        reportedProgress = createProgress();
+        idleIntervalCount = 0;
+        send(answeredWitnessIds, StorageMessage.newBuilder().setProgressReport(reportedProgress));
     }
 
     /** While the disk has the position of an unchecked start, the next start would take a report for a rollback. */
@@ -196,7 +213,13 @@ final class RollbackDetector {
     private void askCoordinators() {
         hasAskedCoordinators = true;
         silentCoordinatorIds.addAll(coordinatorIds);
-        awaitedCoordinatorIds.addAll(coordinatorIds);
+        if (coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT
+                && replies.stream().allMatch(DiskProgress::hasWriters)) {
+            silentCoordinatorIds.retainAll(replies.stream()
+                    .flatMap(reply -> reply.getWriters().getLoopIdsList().stream())
+                    .collect(Collectors.toSet()));
+        }
+        awaitedCoordinatorIds.addAll(silentCoordinatorIds);
         send(silentCoordinatorIds, StorageMessage.newBuilder().setProgressQuery(true));
         context.loop().schedule(COORDINATOR_TIMEOUT_NANOS, () -> {
             awaitedCoordinatorIds.clear();
@@ -208,6 +231,8 @@ final class RollbackDetector {
         if (isStarted
                 && !isChecked
                 && !hasAskedCoordinators
+                && (coordinatorIds.size() <= MAX_UNCONDITIONAL_QUERY_COUNT
+                        || (!replies.isEmpty() && hasEnoughWitnessReplies()))
                 && replicas.stream().anyMatch(GroupReplica::hasEarlierIncarnation)) {
             askCoordinators();
         }
@@ -234,6 +259,7 @@ final class RollbackDetector {
     /** Omits an incarnation that may not be durable, because the next start would take it for a forgotten one. */
     private DiskProgress createProgress() {
         DiskProgress.Builder progress = DiskProgress.newBuilder().setNodeId(context.nodeId());
+        progress.getWritersBuilder().addAllLoopIds(writerIds).addAllLoopIds(silentCoordinatorIds);
         for (GroupReplica replica : replicas) {
             if (replica.canAcknowledge()) {
                 progress.putProgressByGroupId(

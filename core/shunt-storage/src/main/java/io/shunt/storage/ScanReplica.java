@@ -1,6 +1,5 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.wire.IntakeHealth;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -21,6 +20,7 @@ import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupCopyProgress;
+import io.shunt.protocol.wire.IntakeHealth;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -129,6 +129,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             @Override
             public void onProgress() {
                 replicaByGroupId.values().forEach(GroupReplica::advance);
+                dismissDamageOfFormerGroups();
             }
 
             @Override
@@ -153,7 +154,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 store,
                 replicaByGroupId,
                 () -> streamRecoveringReplicas().findAny().isPresent(),
-                rollbackDetector::getReportablePosition,
+                rollbackDetector::recordAcknowledgement,
                 metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
@@ -269,6 +270,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             ReplicaGroup group = groupById.get(groupId);
             if (group != null && stationCheck.hasLeftGroup(group)) {
                 store.state.setEpoch(groupId, group.getEpoch());
+                store.state.setLostRows(groupId, false);
                 if (!group.hasChange()) {
                     deletableGroupIds.add(groupId);
                 }
@@ -276,6 +278,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         }
         stationCheck.checkStore(topology);
         store.retiredSegments.setGroupIds(stationCheck.getFailure() == null ? deletableGroupIds : Set.of());
+        dismissDamageOfFormerGroups();
+    }
+
+    /** No quorum relies on those rows. If the node joined a group again, its peers would count it as a lost disk. */
+    private void dismissDamageOfFormerGroups() {
+        if (store.isLoaded() && topology.getEpoch() > 0 && store.findDamagedFile() != null) {
+            onReplicaReady();
+        }
     }
 
     @Override
@@ -511,11 +521,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         IntakeHealth.Builder health = IntakeHealth.newBuilder()
                 .addAllCopies(listCopies())
                 .setSpareBytes(canCopy ? store.freeSpace.pollSpareBytes() : 0);
-        long rowCount = store.state.getGroupIds().stream().mapToLong(store.index::getRowCount).sum();
+        long rowCount = store.state.getGroupIds().stream()
+                .mapToLong(store.index::getRowCount)
+                .sum();
         double bytesPerRow = (double) store.getSegmentBytes() / (double) Math.max(1, rowCount);
         replicaByGroupId.keySet().stream()
                 .filter(this::isGroupReady)
-                .forEach(groupId -> health.putBytesByReadyGroupId(groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
+                .forEach(groupId -> health.putBytesByReadyGroupId(
+                        groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
         return health;
     }
 
@@ -524,9 +537,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         return replica != null && (replica.isServing() || replica.isNewMember());
     }
 
+    private boolean hasLeftGroup(int groupId) {
+        ReplicaGroup group = groupById.get(groupId);
+        return group != null && stationCheck.hasLeftGroup(group);
+    }
+
     private void onReplicaReady() {
         if (streamRecoveringReplicas().findAny().isEmpty()) {
-            store.markRepaired(this::isGroupRecovered);
+            store.markRepaired(groupId -> isGroupRecovered(groupId) || hasLeftGroup(groupId));
         }
     }
 

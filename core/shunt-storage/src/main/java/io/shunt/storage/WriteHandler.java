@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Appends the batches of coordinators to the store, and acknowledges them once they are durable. */
 final class WriteHandler {
@@ -33,7 +33,7 @@ final class WriteHandler {
     private final ScanStore store;
     private final Map<Integer, GroupReplica> replicaByGroupId;
     private final BooleanSupplier isRecovering;
-    private final LongSupplier getReportablePosition;
+    private final ToLongFunction<String> getPositionForWriter;
     private final RowBuffer incomingRows = new RowBuffer();
     /** The acknowledgements of the commit that has just ended. */
     private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
@@ -48,9 +48,9 @@ final class WriteHandler {
             ScanStore store,
             Map<Integer, GroupReplica> replicaByGroupId,
             BooleanSupplier isRecovering,
-            LongSupplier getReportablePosition,
+            ToLongFunction<String> getPositionForWriter,
             Metrics metrics) {
-        this.getReportablePosition = getReportablePosition;
+        this.getPositionForWriter = getPositionForWriter;
         this.store = store;
         this.replicaByGroupId = replicaByGroupId;
         this.isRecovering = isRecovering;
@@ -153,7 +153,10 @@ final class WriteHandler {
             getReply(pending.writer()).addOutdatedBatchIds(pending.ack().getBatchId());
         } else if (replica.canAcknowledge()) {
             replica.addIncarnations(pending.ack());
-            getReply(pending.writer()).addAcks(pending.ack().setLogPosition(getReportablePosition.getAsLong()));
+            getReply(pending.writer())
+                    .addAcks(pending.ack()
+                            .setLogPosition(getPositionForWriter.applyAsLong(
+                                    pending.writer().getId())));
         } else if (replica.group.hasChange() && heldAcks.size() < MAX_HELD_ACK_COUNT) {
             heldAcks.add(pending);
         }

@@ -1,12 +1,12 @@
 package io.shunt.storage;
 
-import static org.assertj.core.api.Assertions.within;
 import static io.shunt.protocol.wire.ScanPage.Status.COMPLETE;
 import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static io.shunt.storage.TestCluster.COORDINATOR_ID;
 import static io.shunt.storage.TestCluster.getId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.Topology;
@@ -306,7 +306,9 @@ class GroupChangeTest {
         cluster.runFor(Duration.ofSeconds(1));
         var health = cluster.get(A).replica.describeHealth();
 
-        assertThat(health.getSpareBytes()).isPositive().isLessThan(cluster.get(A).disk.getUsableBytes());
+        assertThat(health.getSpareBytes())
+                .isPositive()
+                .isLessThan(cluster.get(A).disk.getUsableBytes());
         assertThat(health.getBytesByReadyGroupIdOrThrow(0))
                 .isCloseTo(cluster.get(A).getMetric("storage_disk_bytes"), within(1L));
     }
@@ -455,6 +457,31 @@ class GroupChangeTest {
             assertThat(cluster.get(D).isReady()).isTrue();
             return cluster.get(A).isReady();
         });
+    }
+
+    /** C and D have lost rows, but only as they were replaced. Later they join again, and restart during their copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspectsNoJoiningMemberBecauseOfALossInItsEarlierMembership(boolean isDiskEmpty) {
+        storeBacklog();
+        Cancellable heldRecovery = holdRowPagesTo(C, D);
+        for (int index : List.of(C, D)) {
+            MemoryDisk disk = isDiskEmpty ? new MemoryDisk() : cluster.get(index).disk;
+            listSegments(index).stream().limit(1).forEach(disk::delete);
+            cluster.restart(index, disk);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        announceChange(3, A, B, E, F);
+        finishChange();
+
+        announceChange(3, A, B, C, D);
+        List.of(C, D).forEach(index -> cluster.restart(index, cluster.get(index).disk));
+        cluster.get(B).node.crash();
+        heldRecovery.cancel();
+        cluster.runFor(Duration.ofSeconds(8));
+
+        assertThat(cluster.getGroup().hasChange()).isFalse();
+        assertEveryReadQuorumIsComplete();
     }
 
     /** C remembers incarnations that D had before it left and was emptied. */

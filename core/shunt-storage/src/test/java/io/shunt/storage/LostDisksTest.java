@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.Journal;
 import io.shunt.storage.store.Segment;
 import io.shunt.storage.store.StateFiles;
+import io.shunt.storage.write.QuorumWriter;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -187,6 +191,37 @@ class LostDisksTest {
         });
 
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @Test
+    void asksOnlyTheCoordinatorsThatHaveWrittenInALargeCluster() {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder();
+        IntStream.range(0, 20)
+                .forEach(index -> state.addMembersBuilder()
+                        .setId("idle-" + index)
+                        .setAddress("idle-" + index)
+                        .setRole(NodeRole.COORDINATOR));
+        cluster.publishTopology(state);
+        for (int index = 0; index < 20; index++) {
+            SimulatedNode node = cluster.network.addNode("idle-" + index);
+            node.start(cluster.topology, new QuorumWriter(node.getContext(), Runnable::run));
+        }
+        cluster.addWitness();
+        cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), List.of("catalog-0"));
+        Set<String> askedIds = new HashSet<>();
+
+        rollBackAllDisks(() -> storeSeparately(50), () -> {}, () -> {
+            cluster.getIntakes().forEach(intake -> intake.node.crash());
+            cluster.runFor(Duration.ofSeconds(5));
+            cluster.network.observe((_, receiverId, envelope) -> {
+                if (envelope.getStorage().hasProgressQuery()) {
+                    askedIds.add(receiverId);
+                }
+            });
+        });
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+        assertThat(askedIds).containsOnly("catalog-0", TestCluster.COORDINATOR_ID);
     }
 
     /** The nodes are ready before the coordinator returns, and it has their next acknowledgements before their queries. */

@@ -63,7 +63,7 @@ class RandomFaultTest {
     private int checkedSweepCount;
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("storage.seedCount", 8));
+        return IntStream.range(Integer.getInteger("storage.firstSeed", 0), Integer.getInteger("storage.seedCount", 8));
     }
 
     @ParameterizedTest
@@ -128,7 +128,15 @@ class RandomFaultTest {
         cluster.runFor(Duration.ofSeconds(60));
         ScanRange range = cluster.createRetainedRange();
         Set<RowKey> expectedKeys = getConfirmedKeys(ScanCodec.decodeTime(range.getFrom()));
-        assertThat(cluster.getGroup().hasChange()).as("a pending change").isFalse();
+        assertThat(cluster.getGroup().hasChange())
+                .as(() -> "a pending change of %s, whose nodes report %s"
+                        .formatted(
+                                cluster.getGroup(),
+                                cluster.getIntakes().stream()
+                                        .map(intake ->
+                                                intake.replica.getUnreadyReason() + " " + intake.replica.listCopies())
+                                        .toList()))
+                .isFalse();
         for (int index : streamMemberIndexes().toArray()) {
             assertThat(new HashSet<>(cluster.readKeys(index, range)))
                     .as("intake-%d after repair", index)
@@ -235,12 +243,12 @@ class RandomFaultTest {
                 random.nextInt(8) == 0 ? TestCluster.COORDINATOR_ID : TestCluster.getId(random.nextInt(nodeCount));
         cluster.nodeIdsWithoutCatalog.add(staleId);
         if (abandonsMembers) {
- cluster.failedNodeIds.addAll(List.of(staleId, TestCluster.getId(random.nextInt(nodeCount))));
-}
+            cluster.failedNodeIds.addAll(List.of(staleId, TestCluster.getId(random.nextInt(nodeCount))));
+        }
         cluster.announceTopology();
         transientFaults.add(() -> {
             cluster.nodeIdsWithoutCatalog.remove(staleId);
-cluster.failedNodeIds.clear();
+            cluster.failedNodeIds.clear();
             cluster.announceTopology();
         });
     }

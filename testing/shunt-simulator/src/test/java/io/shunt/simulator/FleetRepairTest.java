@@ -1,6 +1,5 @@
 package io.shunt.simulator;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +83,9 @@ class FleetRepairTest {
     @Test
     void suspendsRepairWhileMostNodesAreDownAndThenRestartsItsDelay() {
         startCluster(1);
-        List<Node> pausedNodes = Stream.of(0, 1, 2, 3, 4, 5, 8).map(index -> getNode("intake-" + index)).toList();
+        List<Node> pausedNodes = Stream.of(0, 1, 2, 3, 4, 5, 8)
+                .map(index -> getNode("intake-" + index))
+                .toList();
         pausedNodes.forEach(node -> cluster.setPaused(node, true));
         runForSeconds(20);
         pausedNodes.stream().limit(6).forEach(node -> cluster.setPaused(node, false));

@@ -21,7 +21,7 @@ public record Fault(Effect effect, Selector target, Schedule schedule) {
                 case Kill _ -> "kill";
                 case Partition _ -> "partition";
                 case ClockSkew _ -> "clock_skew";
- case Drain _ -> "drain";
+                case Drain _ -> "drain";
             };
         }
     }

@@ -37,7 +37,7 @@ final class FaultParser {
                 "slow_instructions",
                 "scorer_error",
                 "connection_stall",
-"drain");
+                "drain");
         return switch (kind) {
             case "slow_cpu" -> readSlowdown(fields, Fault.SlowCpu::new);
             case "slow_instructions" -> readSlowdown(fields, Fault.SlowInstructions::new);
@@ -59,7 +59,10 @@ final class FaultParser {
             case "kill" -> {
                 fields.allow(COMMON_FIELDS + "restart_after_s disk disk_age_s limit_start");
                 Disk disk = fields.has("disk") ? fields.getEnum("disk", Disk.class) : Disk.KEEP;
-                yield new Fault.Kill(disk, disk == Disk.OLD ? fields.getNanosRange("disk_age_s") : Range.ZERO, fields.getBoolean("limit_start"));
+                yield new Fault.Kill(
+                        disk,
+                        disk == Disk.OLD ? fields.getNanosRange("disk_age_s") : Range.ZERO,
+                        fields.getBoolean("limit_start"));
             }
             case "partition" -> {
                 fields.allow(COMMON_FIELDS + "peers one_way");

@@ -149,7 +149,13 @@ public record RunGroup(List<Report> runs) {
         Map<String, WindowSummary> spans = new LinkedHashMap<>();
         spans.put(
                 WHOLE_RUN,
-                new WindowSummary(0, run.durationS(), run.classes(), run.cpuS().offered(), run.workRatio(), run.unconfirmedStoreRate()));
+                new WindowSummary(
+                        0,
+                        run.durationS(),
+                        run.classes(),
+                        run.cpuS().offered(),
+                        run.workRatio(),
+                        run.unconfirmedStoreRate()));
         spans.putAll(run.windows());
         // A window after the end of a shortened run would show a miss rate of 0.
         spans.values().removeIf(window -> window.forS() == 0);

@@ -64,7 +64,8 @@ final class CopyScheduler {
     }
 
     boolean hasCandidate(ReplicaGroup group, List<String> excludedIds) {
-        return candidates.stream().anyMatch(node -> !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group));
+        return candidates.stream()
+                .anyMatch(node -> !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group));
     }
 
     /**
@@ -75,7 +76,9 @@ final class CopyScheduler {
         List<Member> members = memberIds.stream().map(this::getMember).toList();
         TreeMap<DomainOverlap, List<String>> idsByOverlap = new TreeMap<>();
         for (Member node : candidates) {
-            if (!memberIds.contains(node.getId()) && !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group)) {
+            if (!memberIds.contains(node.getId())
+                    && !excludedIds.contains(node.getId())
+                    && health.hasSpaceFor(node.getId(), group)) {
                 idsByOverlap
                         .computeIfAbsent(DomainOverlap.computeOverlap(node, members), _ -> new ArrayList<>())
                         .add(node.getId());

@@ -1,6 +1,5 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.wire.RepairTimers;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogMessages;
@@ -12,6 +11,7 @@ import io.shunt.protocol.wire.IntakeHealth;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ProbeAssignment;
+import io.shunt.protocol.wire.RepairTimers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -104,7 +104,10 @@ final class FailureDetector {
         }
         fullDiskNanosByNodeId.values().removeIf(nanos -> context.loop().nanoTime() - nanos > FULL_DISK_EXPIRY_NANOS);
         return new FleetHealth(
-                Map.copyOf(replyByNodeId), Map.copyOf(downtimeByNodeId), Map.copyOf(repairTimerByNodeId), Set.copyOf(fullDiskNanosByNodeId.keySet()));
+                Map.copyOf(replyByNodeId),
+                Map.copyOf(downtimeByNodeId),
+                Map.copyOf(repairTimerByNodeId),
+                Set.copyOf(fullDiskNanosByNodeId.keySet()));
     }
 
     /** That is an outage of the site, whose nodes will return. Repairs would meanwhile crowd all groups onto a few disks. */

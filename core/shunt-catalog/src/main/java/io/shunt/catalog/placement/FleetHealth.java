@@ -15,7 +15,10 @@ import java.util.Set;
  * @param fullNodeIds the nodes on which a copy has recently lacked disk space
  */
 record FleetHealth(
-        Map<String, IntakeHealth> replyByNodeId, Map<String, Duration> downtimeByNodeId, Map<String, Duration> repairTimerByNodeId, Set<String> fullNodeIds) {
+        Map<String, IntakeHealth> replyByNodeId,
+        Map<String, Duration> downtimeByNodeId,
+        Map<String, Duration> repairTimerByNodeId,
+        Set<String> fullNodeIds) {
     boolean isReachable(String nodeId) {
         return replyByNodeId.containsKey(nodeId);
     }
@@ -27,8 +30,7 @@ record FleetHealth(
 
     /** Returns whether the node is reachable, and has all rows of {@code group}. */
     boolean isServing(String nodeId, ReplicaGroup group) {
-        return getReply(nodeId).containsBytesByReadyGroupId(group.getId())
-                && !GroupChanges.isJoining(group, nodeId);
+        return getReply(nodeId).containsBytesByReadyGroupId(group.getId()) && !GroupChanges.isJoining(group, nodeId);
     }
 
     int countServingMembers(ReplicaGroup group) {

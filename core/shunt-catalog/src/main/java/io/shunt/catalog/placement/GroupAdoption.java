@@ -75,7 +75,10 @@ public final class GroupAdoption implements Component {
         ClusterState.Builder next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
         for (int index = 0; index < next.getGroupsCount(); index++) {
             ReplicaGroup group = next.getGroups(index);
-            if (GroupChanges.canCompleteChange(group, nodeId -> GroupChanges.hasCopied(group, getReport(nodeId).getCopiesList()), /* hasFailed= */ _ -> false)) {
+            if (GroupChanges.canCompleteChange(
+                    group,
+                    nodeId -> GroupChanges.hasCopied(group, getReport(nodeId).getCopiesList()),
+                    /* hasFailed= */ _ -> false)) {
                 next.setGroups(index, GroupChanges.completeChange(group));
             } else if (undersizedGroups.contains(group) && canGrow(group)) {
                 ReplicaPlacement.planGrowth(topology, group, this::hasRecentReport)

@@ -1,7 +1,5 @@
 package io.shunt.catalog.placement;
 
-import java.time.Duration;
-import io.shunt.protocol.wire.RepairTimers;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicatedLog;
@@ -15,7 +13,9 @@ import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.RepairTimers;
 import io.shunt.protocol.wire.ReplicaGroup;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,8 @@ public final class PlacementController implements Component {
         CatalogMessages.getReplicaIds(topology).stream()
                 .filter(replicaId -> !replicaId.equals(context.nodeId()))
                 .forEach(replicaId -> CatalogMessages.send(
-                        context.network().getPeer(replicaId), CatalogMessage.newBuilder().setRepairTimers(timers)));
+                        context.network().getPeer(replicaId),
+                        CatalogMessage.newBuilder().setRepairTimers(timers)));
     }
 
     private static GroupCounts countGroups(Topology topology, FleetHealth health) {

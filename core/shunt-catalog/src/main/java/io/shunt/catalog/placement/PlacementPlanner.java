@@ -49,7 +49,7 @@ final class PlacementPlanner {
         defaultQuorums = Quorums.getDefault(remainingNodes);
         scheduler = new CopyScheduler(
                 topology,
- health,
+                health,
                 remainingNodes.stream().filter(policy::isDestinationCandidate).toList());
         next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
         shrunkGroupIds = new LinkedHashSet<>(next.getShrunkGroupIdsList());
@@ -105,7 +105,8 @@ final class PlacementPlanner {
     /** Superseding the change instead would discard its leaving sources, and the progress of its other joining members. */
     private void completeWithoutFailedMembers(ReplicaGroup group) {
         if (hasFailedJoiningMember(group)
-                && GroupChanges.canCompleteChange(group, nodeId -> health.hasCopied(nodeId, group), policy::hasFailed)) {
+                && GroupChanges.canCompleteChange(
+                        group, nodeId -> health.hasCopied(nodeId, group), policy::hasFailed)) {
             next.setGroups(topology.getState().getGroupsList().indexOf(group), GroupChanges.completeChange(group));
             changedGroupIds.add(group.getId());
         }
@@ -185,7 +186,11 @@ final class PlacementPlanner {
     }
 
     private boolean canFinishWithoutFailedMembers(ReplicaGroup group) {
-        return listMembers(group, nodeId -> health.isReachable(nodeId) && !health.fullNodeIds().contains(nodeId)).size()
+        return listMembers(
+                                group,
+                                nodeId -> health.isReachable(nodeId)
+                                        && !health.fullNodeIds().contains(nodeId))
+                        .size()
                 >= group.getWriteQuorum();
     }
 

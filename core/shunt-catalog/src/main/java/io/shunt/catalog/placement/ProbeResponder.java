@@ -1,17 +1,13 @@
 package io.shunt.catalog.placement;
 
-import java.util.function.Supplier;
 import io.shunt.catalog.CatalogMessages;
-import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.IntakeHealth;
-import io.shunt.protocol.wire.ReplicaGroup;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** On an intake node, answers an {@link IntakeProber}. */
 public final class ProbeResponder implements Component {

@@ -83,6 +83,10 @@ final class RepairPolicy {
         Duration limit = node.getDraining() ? repairAfter.plus(DRAINED_EXTRA_DOWNTIME) : repairAfter;
         return health.isUnreachableFor(node.getId(), MIN_DOWNTIME)
                 && (topology.isDecommissioning(node.getId())
-                        || (repairAfter.isPositive() && health.repairTimerByNodeId().getOrDefault(node.getId(), Duration.ZERO).compareTo(limit) >= 0));
+                        || (repairAfter.isPositive()
+                                && health.repairTimerByNodeId()
+                                                .getOrDefault(node.getId(), Duration.ZERO)
+                                                .compareTo(limit)
+                                        >= 0));
     }
 }

@@ -1,6 +1,5 @@
 package io.shunt.catalog.placement;
 
-import io.shunt.protocol.wire.GroupCopyProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.IntakeHealth;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
@@ -125,7 +125,8 @@ class PlacementPlannerTest {
         planStep();
         assertThat(state.getGroups(0).hasChange()).isFalse();
         runToCompletion();
-        assertThat(state.getGroups(0).getReplicasList()).containsExactly("intake-1", "intake-2", "intake-3", "intake-12");
+        assertThat(state.getGroups(0).getReplicasList())
+                .containsExactly("intake-1", "intake-2", "intake-3", "intake-12");
     }
 
     @Test
@@ -418,14 +419,17 @@ class PlacementPlannerTest {
                     .setSpareBytes(spareBytesByNodeId.getOrDefault(node.getId(), 100 * GROUP_BYTES));
             state.getStartedGroupIdsList().forEach(groupId -> reply.putBytesByReadyGroupId(groupId, GROUP_BYTES));
             if (copiedNodeIds.contains(node.getId())) {
-                reply.addCopies(GroupCopyProgress.newBuilder().setGroupEpoch(state.getGroups(0).getEpoch()).setIsComplete(true));
+                reply.addCopies(GroupCopyProgress.newBuilder()
+                        .setGroupEpoch(state.getGroups(0).getEpoch())
+                        .setIsComplete(true));
             }
             replyByNodeId.put(node.getId(), reply.build());
         }
         recoveringNodeIds.forEach(nodeId -> replyByNodeId.put(nodeId, IntakeHealth.getDefaultInstance()));
         replyByNodeId.keySet().removeAll(downtimeByNodeId.keySet());
         Optional<ClusterState> next = new PlacementPlanner(
-                        new Topology(state), new FleetHealth(replyByNodeId, downtimeByNodeId, downtimeByNodeId, fullNodeIds))
+                        new Topology(state),
+                        new FleetHealth(replyByNodeId, downtimeByNodeId, downtimeByNodeId, fullNodeIds))
                 .planNextTopology(/* mayEndRebalance= */ true);
         state = next.orElse(state);
         return next.isPresent();

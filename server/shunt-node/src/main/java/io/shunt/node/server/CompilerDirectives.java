@@ -94,7 +94,7 @@ final class CompilerDirectives {
             case INTAKE -> INTAKE_PATTERNS;
             default -> List.of("io/shunt/worker/*.*");
         };
-return Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream);
+        return Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream);
     }
 
     /** C2 may still replace its own code, which the JVM discards when a path such as an error's first runs. */

@@ -1,8 +1,5 @@
 package io.shunt.node.server;
 
-import org.slf4j.Marker;
-import ch.qos.logback.core.spi.FilterReply;
-import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -11,6 +8,7 @@ import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
@@ -19,12 +17,14 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAware;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import ch.qos.logback.core.spi.LifeCycle;
 import ch.qos.logback.core.util.FileSize;
 import java.io.Closeable;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
 
 /**
  * Configures Logback in code, which starts faster than its XML. A command prints warnings to standard error. A node
@@ -77,7 +77,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
             @Override
             public FilterReply decide(
                     Marker marker, Logger logger, Level level, String format, Object[] arguments, Throwable failure) {
-                return isMuted.get() == null || level.isGreaterOrEqual(Level.ERROR) ? FilterReply.NEUTRAL : FilterReply.DENY;
+                return isMuted.get() == null || level.isGreaterOrEqual(Level.ERROR)
+                        ? FilterReply.NEUTRAL
+                        : FilterReply.DENY;
             }
         };
         var context = (LoggerContext) LoggerFactory.getILoggerFactory();

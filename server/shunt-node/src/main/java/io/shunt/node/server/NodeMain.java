@@ -46,7 +46,9 @@ public final class NodeMain {
         var stopRequested = new CountDownLatch(1);
         try (var directory = new DataDirectory(options.dataDirectory(), options.nodeId())) {
             var warmUp = new WarmUpSchedule(new JvmWarmUp(clusterFile.config(), member, options.faultFile() != null));
-            if (JvmWarmUp.CONFINES_C2 && !directory.isNew() && PeerProbe.areMostPeersDown(clusterFile.config(), member)) {
+            if (JvmWarmUp.CONFINES_C2
+                    && !directory.isNew()
+                    && PeerProbe.areMostPeersDown(clusterFile.config(), member)) {
                 LOG.info("Listening before the warm-up, because most nodes with role={} are down", member.role());
                 warmUp.defer();
             } else {
@@ -84,7 +86,8 @@ public final class NodeMain {
     }
 
     /** Reports each change of what the node waits for, until it is ready. */
-    private static void reportReadiness(NodeServer server, WarmUpSchedule warmUp, NodeOptions options, CountDownLatch stopRequested)
+    private static void reportReadiness(
+            NodeServer server, WarmUpSchedule warmUp, NodeOptions options, CountDownLatch stopRequested)
             throws IOException, InterruptedException {
         String loggedStatus = "";
         String writtenStatus = "";

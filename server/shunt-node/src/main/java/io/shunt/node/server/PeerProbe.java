@@ -29,7 +29,10 @@ final class PeerProbe {
                 .limit(SAMPLE_SIZE)
                 .map(peer -> CompletableFuture.supplyAsync(
                                 () -> acceptsConnection(peer.address()),
-                                task -> Thread.ofPlatform().name("peer-probe").daemon().start(task))
+                                task -> Thread.ofPlatform()
+                                        .name("peer-probe")
+                                        .daemon()
+                                        .start(task))
                         .completeOnTimeout(false, TIMEOUT_MILLIS, MILLISECONDS))
                 .toList();
         return 2 * probes.stream().filter(CompletableFuture::join).count() <= probes.size();

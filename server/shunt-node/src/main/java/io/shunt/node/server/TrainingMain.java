@@ -38,7 +38,8 @@ public final class TrainingMain {
                     ClusterFile.read(clusterFile).config(),
                     NodeRole.COORDINATOR,
                     /* enablesFaults= */ true,
-                    WARM_UP_ROUND_COUNT, /* isCancelled= */ () -> false);
+                    WARM_UP_ROUND_COUNT,
+                    /* isCancelled= */ () -> false);
             CompilerDirectives.endWarmUp();
             HttpWarmUp.run();
             LoggerFactory.getLogger(TrainingMain.class).info("Warmed up with {} queries", answeredCount);

@@ -1,6 +1,5 @@
 package io.shunt.node.server;
 
-import java.util.function.BooleanSupplier;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,7 +58,8 @@ final class WarmUp {
     }
 
     /** Returns the number of regular queries that were answered. A failure only shortens the warm-up. */
-    static int run(ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount, BooleanSupplier isCancelled)
+    static int run(
+            ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount, BooleanSupplier isCancelled)
             throws IOException, InterruptedException {
         loadTransforms();
         try (var cluster = new WarmUpCluster(role, enablesFaults);

@@ -43,7 +43,9 @@ final class WarmUpSchedule {
     private long startNanos;
 
     WarmUpSchedule(Actions actions) {
-        this(actions, task -> Thread.ofPlatform().name("warm-up-driver").daemon().start(task));
+        this(
+                actions,
+                task -> Thread.ofPlatform().name("warm-up-driver").daemon().start(task));
     }
 
     WarmUpSchedule(Actions actions, Executor executor) {

@@ -20,6 +20,7 @@ final class WarmUpTest {
                 .setTls(usesTls)
                 .createConfig("", _ -> new Address("localhost", nextPort.incrementAndGet()));
 
-        assertThat(WarmUp.run(config, role, /* enablesFaults= */ !usesTls, 1, () -> false)).isEqualTo(9);
+        assertThat(WarmUp.run(config, role, /* enablesFaults= */ !usesTls, 1, () -> false))
+                .isEqualTo(9);
     }
 }

@@ -1,10 +1,5 @@
 package io.shunt.workload.load;
 
-import io.shunt.protocol.wire.SetDraining;
-import io.shunt.workload.fault.FaultSchedule;
-import io.shunt.workload.fault.Episode;
-import io.shunt.workload.Node;
-import io.shunt.workload.Fault;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -18,8 +13,13 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.SetDraining;
+import io.shunt.workload.Fault;
+import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadClusters;
+import io.shunt.workload.fault.Episode;
+import io.shunt.workload.fault.FaultSchedule;
 import io.shunt.workload.generator.LaggedSweeps;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.RuleChangePlan;
@@ -101,7 +101,8 @@ public final class ControlDriver {
             if (episode.fault().effect() instanceof Fault.Drain) {
                 for (Node node : episode.targets().resolve(/* leaderId= */ null)) {
                     session.scheduleAt(episode.startNanos(), () -> setDraining(node, true));
-                    session.scheduleAt(Math.min(episode.endNanos(), workload.getEndNanos()), () -> setDraining(node, false));
+                    session.scheduleAt(
+                            Math.min(episode.endNanos(), workload.getEndNanos()), () -> setDraining(node, false));
                 }
             }
         }

@@ -110,7 +110,8 @@ public record Measurements(
                 window.forS(),
                 misses.addCauses(window.classes(), window.atS(), window.forS()),
                 window.offeredCpuS(),
-                computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS()), window.unconfirmedStoreRate()));
+                computeWorkRatio(window.atS(), window.forS(), window.offeredCpuS()),
+                window.unconfirmedStoreRate()));
         Report.Load load = report.load();
         StandInWork work = StandInWork.fromCounters(counters);
         // A host's warning can mean that counters are missing.

@@ -89,7 +89,7 @@ public record Report(
             Map<String, ClassSummary> classes,
             double offeredCpuS,
             @Nullable Double workRatio,
- double unconfirmedStoreRate) {}
+            double unconfirmedStoreRate) {}
 
     /** Stand-in CPU time in seconds. */
     public record StageCpu(double score, double join) {}

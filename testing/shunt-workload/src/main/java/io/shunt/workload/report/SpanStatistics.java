@@ -89,7 +89,7 @@ final class SpanStatistics {
                 mapClasses(ClassStatistics::createSummary),
                 offeredRows.getTotalNanos() / 1e9,
                 null,
-ClassStatistics.computeShare(unconfirmedScreenCount, answeredScreenCount));
+                ClassStatistics.computeShare(unconfirmedScreenCount, answeredScreenCount));
     }
 
     <T> Map<String, T> mapClasses(Function<ClassStatistics, T> mapper) {
