@@ -33,6 +33,43 @@ Of the 6,940 descriptions of HS 2022, screened as shippers, 185 and 186 match. N
 
 An index of these names takes 2.46 MB instead of 1.83, and about 40 ms to build instead of 17. With reversed names as scans, a match took 431 to 586 ns instead of 255 to 499, in three alternating runs on busy cores.
 
+## Further kinds of damage
+
+A second review (by a model) found that other inputs of each kind still cleared. The table has the same catalog, before and after "Match further damaged and shortened text, and skip hazard classes" and its correction below.
+The last column counts the company names of IEEE's OUI registry that match only after the same damage.
+
+| Scan | Names | Clear | Also match another | Unrelated companies |
+| --- | --- | --- | --- | --- |
+| One `O` replaced by `??` | 6,539 | 5,179, 0 | 115, 352 | 273, 1,130 of 14,392 |
+| `Ö` and `Ü`, read as Windows-1252, in lower case | 6,715 | 6,214, 2 | 166, 167 | 169, 170 of 14,633 |
+| `Ö` as `=C3=96`; as `\xc3\x96` | 6,715 | 6,047, 0 | 7, 177; 7, 179 | 25, 206 of 14,633 |
+| `Ö` as `&Ouml` | 6,715 | 5,749, 0 | 8, 10 | 24, 24 of 14,633 |
+| A space as `_x000D_` | 8,560 | 7,624, 0 | 0, 4 | 0, 0 of 17,367 |
+| `The` and the name, cut to 35 | 2,782 | 1,960, 0 | 8, 79 | 1, 4 of 3,020 |
+| Cut inside a misdecoded letter | 1,702 | 1,158, 0 | 23, 66 | 8, 9 of 1,559 |
+| Without the last parenthesis, which the item leaves unclosed or has in quotes | 43 | 24, 0 | | |
+
+Intact names pay little: 1,187 listed names match another organization instead of 1,183, and 101 of 18,736 companies match, as before.
+Guessing a lost letter costs the most false matches. The two names that still clear are 140 characters long, and have more ambiguous letters than the bound on guesses allows.
+
+Treating quotes like brackets failed at first. `JOINT STOCK COMPANY 'MIR BUSINESS BANK'` then banned every "Joint Stock Company", and 1,281 names matched another organization.
+Now the text before an aside is no name if it has only legal forms, or if it stands between a legal form and quotes.
+
+## The cost of indexing
+
+Patterns for aliases, articles and asides ran on every name. Tests of single characters now precede them. These are CPU times on a busy machine, in alternating runs.
+
+| Catalog | Version 3 | Version 4 before | After |
+| --- | --- | --- | --- |
+| OFAC's names, median of 150 builds, three runs | 22 to 26 ms | 45 to 60 ms | 44 to 48 ms |
+| 200,000 generated rules, best of 9 builds | 209 to 242 ms | 512 ms | 399 ms |
+
+"Before" lacks the further kinds above, with which OFAC's names took 79 ms. Their index stays 35% larger than under version 3, and that of the generated rules 5%. The difference is mostly
+a second copy of each long name, for cut labels. Sharing that text would save about 0.4 MB, and was not worth a second layout of strings.
+
+A first import of 200,000 rules on three busy cores took 8.2, 8.9 and 9.3 s, and 5.4, 5.5 and 6.4 s under 0.3.0. In one profile, derived names were 9% of the catalog's samples and the checks
+of new items 12%, together about 0.5 s. So most of the difference is not the matcher's; an import also [sends the whole file and reads two versions](rule-change-bases.md).
+
 ## HS codes
 
 Each of the 5,612 subheadings got nine common national suffixes, or 81 pairs of them, and was screened against a rule for each heading. The table counts the codes that match a second heading.
@@ -54,6 +91,6 @@ the second cleared in 99.9%, and now clears in 4.5%: those that form an existing
 - Keeping only the second repair of misdecoded text lost 39 names, because the correct `Ö»` is valid UTF-8 again.
 - The first check for two companies refused `KAIFENG CARBON CO., LTD. CHINA PINGMEI SHENMA GROUP`.
 
-**Still clear:** a name without its middle part, words that are joined (`VelmatekGmbH`) or swapped without a comma, and a name cut below 29 characters.
+**Still clear:** a name without its middle part (unless its rule is [fuzzy](fuzzy-names.md)), words that are joined (`VelmatekGmbH`) or swapped without a comma, and a name cut below 29 characters.
 
-**Tests.** `DoubtfulScansTest` runs each case under both matching versions, and compares the engine with the checker. One author changed both. `NewItemsTest` and `RuleFileTest` have the refusals.
+**Tests.** `DoubtfulScansTest` runs each case under both matching versions, and compares the engine with the checker. One author changed both. The comparison on names took 113 s, because the checker tested a rule again for each key that led to it; it now takes a few seconds on the same inputs. `NewItemsTest` and `RuleFileTest` have the refusals.

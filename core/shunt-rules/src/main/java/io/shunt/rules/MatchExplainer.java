@@ -98,10 +98,6 @@ public final class MatchExplainer {
         }
     }
 
-    public Set<String> getRuleIds() {
-        return Set.copyOf(boundsByRuleId.keySet());
-    }
-
     public long getHeapBytes() {
         return heapBytes + filter.getHeapBytes();
     }

@@ -43,8 +43,13 @@ class RuleOptionsTest {
     private static final Instant SCANNED_AT = Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS);
     private static final Rule BAN = createBan("Velmatek d.o.o.");
 
-    private final Simulation simulation =
-            new Simulation(new Scenario(WorkloadParser.parse(WORKLOAD, Map.of()), "adaptive", Map.of(), true));
+    private final Simulation simulation = new Simulation(new Scenario(
+            WorkloadParser.parse(WORKLOAD, Map.of()),
+            "adaptive",
+            Map.of(),
+            /* reuseCacheMib= */ 16,
+            CostProfile.HIGH,
+            true));
     private final SimulatedCluster.Client client = simulation.getCluster().startClient();
 
     @Test

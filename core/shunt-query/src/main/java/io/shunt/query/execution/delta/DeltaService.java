@@ -22,7 +22,6 @@ import io.shunt.rules.DeltaIndex;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -199,14 +198,13 @@ public final class DeltaService {
 
     /**
      * Reads the forms of {@code ruleIds} under {@code target} and after {@code proposal}, and passes them to {@code compiler}
-     * in the background. Then it runs one of the callbacks, unless {@code isAbandoned} is true.
+     * in the background. Then it runs one of the callbacks.
      */
     public <T> void readRules(
             Snapshot target,
             Collection<String> ruleIds,
             ByteString proposal,
             long timeoutNanos,
-            BooleanSupplier isAbandoned,
             Function<VersionDelta, T> compiler,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
@@ -218,10 +216,10 @@ public final class DeltaService {
                         .setMaxBytes(Limits.MAX_DETAIL_BYTES))
                 .setPayload(proposal)
                 .build();
-        var _ = source.readDelta(request, timeoutNanos, isAbandoned, response -> {
+        var _ = source.readDelta(request, timeoutNanos, () -> false, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
-            } else if (!isAbandoned.getAsBoolean()) {
+            } else {
                 runInBackground(
                         () -> compiler.apply(parseDelta(response.getPayload(), target.ruleVersion(), target)),
                         onSuccess,

@@ -27,7 +27,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -89,38 +91,55 @@ public final class DetailedAggregation implements Aggregation {
             preparedPage = page;
             return true;
         }
-        loadRules(ruleIds, page, sender);
+        loadRules(ruleIds, new HashMap<>(), page, sender);
         return false;
     }
 
-    private void loadRules(Set<String> ruleIds, List<ByteString> page, ResultSender sender) {
-        Map<String, MatchExplainer> explainerByRuleId = new HashMap<>();
+    /** Adds the explainers of {@code ruleIds} to {@code explainerByRuleId}, with one wait at a time, and then explains the page. */
+    private void loadRules(
+            Set<String> ruleIds,
+            Map<String, MatchExplainer> explainerByRuleId,
+            List<ByteString> page,
+            ResultSender sender) {
+        if (sender.isCancelled()) {
+            return;
+        }
+        Runnable retry = () -> loadRules(ruleIds, explainerByRuleId, page, sender);
         Set<String> missingIds = new LinkedHashSet<>();
         for (String id : ruleIds) {
-            MatchExplainer explainer = cache.findExplainer(snapshot.contentHash(), id);
-            if (explainer == null) {
+            CompletableFuture<Optional<MatchExplainer>> load = cache.findLoad(snapshot.contentHash(), id);
+            if (explainerByRuleId.containsKey(id)) {
+                continue;
+            }
+            if (load == null) {
                 missingIds.add(id);
+            } else if (load.isDone()) {
+                explainerByRuleId.put(id, load.join().orElseThrow());
             } else {
-                explainerByRuleId.put(id, explainer);
+                var _ = load.thenRun(retry);
+                return;
             }
         }
         if (missingIds.isEmpty()) {
             explainPage(page, explainerByRuleId, sender);
             return;
         }
+        CompletableFuture<Optional<MatchExplainer>> load = cache.startLoad(snapshot.contentHash(), missingIds);
         deltas.readRules(
                 snapshot,
                 missingIds,
                 proposal,
                 deadlineNanos - deltas.nanoTime(),
-                sender::isCancelled,
                 delta -> compileRules(delta, missingIds),
                 explainer -> {
-                    cache.addExplainer(snapshot.contentHash(), explainer);
                     missingIds.forEach(id -> explainerByRuleId.put(id, explainer));
-                    explainPage(page, explainerByRuleId, sender);
+                    cache.finishLoad(load, explainer);
+                    retry.run();
                 },
-                sender::fail);
+                failure -> {
+                    cache.failLoad(load);
+                    sender.fail(failure);
+                });
     }
 
     /** A proposal ends the forms that it replaces at the snapshot's version. */
