@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
+import io.shunt.api.RuleMode;
 import io.shunt.cli.TestCluster;
 import io.shunt.http.CoordinatorBackend;
 import io.shunt.http.HttpServer;
@@ -60,8 +62,17 @@ class ConsoleIT {
                 Action.INSPECT,
                 "",
                 Conditions.builder().minWeightG(30_000L).build());
+        Rule trial = new Rule(
+                        "trial",
+                        Action.BLOCK,
+                        "",
+                        Conditions.builder()
+                                .party("Quorvane")
+                                .match(NameMatch.FUZZY)
+                                .build())
+                .withMode(RuleMode.SHADOW);
         Rule blockedIvory = new Rule("ivory", Action.BLOCK, MARKUP, ivory.conditions());
-        List<Rule> firstVersion = new ArrayList<>(List.of(ivory, heavy, createPartyRule("aliases", 0, 300)));
+        List<Rule> firstVersion = new ArrayList<>(List.of(ivory, heavy, trial, createPartyRule("aliases", 0, 300)));
         IntStream.range(100, 250)
                 .forEach(number -> firstVersion.add(createPartyRule("party-" + number, number, number + 1)));
         for (List<Rule> upserts : List.of(firstVersion, List.of(blockedIvory, createPartyRule("aliases", 1, 300)))) {
@@ -128,6 +139,9 @@ class ConsoleIT {
         browser.submit("#search-text", "IVORY");
         browser.waitForText("#match-count", "1 of 1 in version 2");
         browser.waitForText("#matches", MARKUP);
+        browser.submit("#search-text", "Qorvane");
+        browser.waitForText("#matches", "shadow block");
+        browser.waitForText("#matches", "fuzzy");
         browser.submit("#from-version", "0");
         browser.waitForText("#diff", "heavy");
         assertThat(browser.countElements("main img")).isZero();
