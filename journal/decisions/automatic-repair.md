@@ -34,7 +34,7 @@ Each cell has the share of failures that break some group, and in brackets the m
 | 6, 4, 3 | Random | 70 | 0 | 66.8% (3%) | 0 | 0 |
 
 Few sets of racks looked like a defect, but the expected number of broken groups is the same in both layouts, and one broken group fails every wide sweep.
-So the greedy layout stays. Zones get 6, 4, 3: no three racks stop a sweep, and a zone's loss leaves four members. 5, 3, 3 was not run.
+So the greedy layout stays. Zones get 6, 4, 3: no three racks stop a sweep, and a zone's loss leaves four members.
 A repair selects by spread and load, so it adds sets of racks, and a rebalance does not merge them again.
 
 ## Results
@@ -47,6 +47,28 @@ One simulated run of each, with calibrated costs and no violation:
 | `zone-loss`, 8,000 scans/s | 0 of 600,299 | 22%, and 42% in `two_zones` | 0.10% |
 
 Of those 3,324 missed sweeps, 3,318 were refusals, which began before the zone's loss for lack of worker capacity.
+
+The cause is the workload: without reuse of results it offers 19.8 cores of joins to 21, and to 14 after the loss.
+
+On real processes with `cgroup` limits, on 32 cores, one run each, before reuse and with no violation. `zone-loss` had its stand-in costs divided by 4.75, as reuse would.
+
+| Workload | Screens missed | Sweeps missed | Stores unconfirmed |
+| --- | --- | --- | --- |
+| `node-loss` | 2 of 240,423 | 0 of 13,103 | 0.053% |
+| `zone-loss` | 3 of 600,263, all in `zone_returns` | 0 of 14,981 | 0.10% |
+
+### Quorums, and the catalog's size
+
+Simulated, with reuse: `zone-loss` at 4,000 scans/s, with the zone gone for the last 60 of 75 s and no regrowth. Three seeds each, 449,610 screens and 22,563 sweeps. For 5, 3, 3, only `Quorums.ZONED` was changed.
+
+| N, W, R | Catalog replicas | Screens missed | Sweeps missed | Stores unconfirmed in the 8 s after the loss, by seed | CPU seconds: intake, coordinators, catalog |
+| --- | --- | --- | --- | --- | --- |
+| 5, 3, 3 | 5, never paused | 0 | 38, all in those 8 s | 0.9%, 0, 1.0% | 105, 71, 16 |
+| **6, 4, 3** | 5, never paused | 0 | 0 | 1.0%, 0, 1.4% | 111, 71, 17 |
+| 6, 4, 3 | 5, each paused for 0.5% of the time | 2,165 | 43 | 0.1%, 0, 0.9% | 110, 70, 16 |
+| 6, 4, 3 | **9**, likewise | 0 | 0 | 1.2%, 0, 0.9% | 110, 76, 28 |
+
+6, 4, 3 stays, for 6% more intake CPU and 20% more disk. The manual recommends nine replicas with zones. Stores go unconfirmed before the shrink, while a write needs every survivor.
 
 ## What failed
 

@@ -56,10 +56,12 @@ Let s = N − W. The invariant is that at most s serving members lack a confirme
 A model that had not written the code read the protocol, and recorded histories on real processes: 7 or 9 intake nodes, 400,000 stored scans of 600 bytes, and copies of several seconds.
 During repairs, rebalances and four losses of a zone, it killed, paused and emptied sources, destinations, coordinators and the catalog leader, and returned old disks.
 Its 12,900 answered sweeps had to contain 9.7 million confirmed rows in all, and none was missing or repeated. Of 66,000 stores, 5 failed, each on a connection that broke.
+A restore of a backup from before two repairs, and a run that adopted zones, decommissioned a node and changed the catalog from three to five to three replicas, had no violation either.
 
 | Finding | Change |
 | --- | --- |
 | A node that lost rows and was then replaced kept that record. When it joined again and restarted, it counted as a lost disk, and two such nodes stalled a change until `accept-loss`. Seed 32 of `RandomFaultTest` showed it; the build runs 8 seeds | A node forgets the losses of a group that it has left |
+| A running node kept the catalog replicas of its start as the witnesses of its disk. After those were replaced, no witness heard of its writes, and a start could wait for a removed one forever | It follows the topology |
 | Superseding a change because one joining member had died dropped the leaving sources, and could leave no spare one | The change completes without that member once W have copied, and an ordinary change replaces it |
 | **Spin rejected the first form of that.** The member then served without the rows, which the new quorums allow, but a sweep from before the completion could read it and a member that had not copied yet | Such a member recovers first, and so does one that has skipped a configuration (`NO_LATE_MERGE`) |
 | With N = 3, each member registered with both peers in each epoch, so one dead member stopped the writes of a change | The first incarnation in an epoch invalidates no acknowledgement, and needs only one peer that every later start asks |

@@ -79,18 +79,27 @@ final class RollbackDetector {
     }
 
     /** Called once, when the replicas of the catalog's groups exist. */
-    void start(List<String> witnessIds, int intakeCount) {
+    void start(int intakeCount) {
         reportLimiter = new RateLimiter(
                 REPORT_INTERVAL_NANOS,
                 Math.clamp(FLEET_REPORT_BURST_SIZE / Math.max(1, intakeCount), 1, MAX_REPORT_BURST_SIZE));
         isStarted = true;
-        silentWitnessIds.addAll(witnessIds);
         context.loop().schedule(REPLY_TIMEOUT_NANOS, () -> {
             hasTimedOut = true;
             checkReplies();
         });
         onTimer();
         checkReplies();
+    }
+
+    /** An added witness gets reports once it has answered, and the start waits for no removed one. */
+    void setWitnessIds(List<String> witnessIds) {
+        answeredWitnessIds.retainAll(witnessIds);
+        boolean wasSilentWitnessRemoved = silentWitnessIds.retainAll(witnessIds);
+        witnessIds.stream().filter(id -> !answeredWitnessIds.contains(id)).forEach(silentWitnessIds::add);
+        if (wasSilentWitnessRemoved) {
+            checkReplies();
+        }
     }
 
     /** {@code newCoordinatorIds} has an id for each event loop. */

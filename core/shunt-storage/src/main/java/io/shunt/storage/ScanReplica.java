@@ -219,12 +219,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .filter(loop -> loop.getRole() == NodeRole.COORDINATOR)
                 .map(Member::getId)
                 .toList());
+        rollbackDetector.setWitnessIds(topology.getMembers(NodeRole.CATALOG).stream()
+                .map(Member::getId)
+                .toList());
         if (previous.getEpoch() == 0) {
-            rollbackDetector.start(
-                    topology.getMembers(NodeRole.CATALOG).stream()
-                            .map(Member::getId)
-                            .toList(),
-                    topology.getMembers(NodeRole.INTAKE).size());
+            rollbackDetector.start(topology.getMembers(NodeRole.INTAKE).size());
         }
     }
 

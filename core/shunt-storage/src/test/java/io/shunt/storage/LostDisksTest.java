@@ -194,6 +194,34 @@ class LostDisksTest {
     }
 
     @Test
+    void refusesReadsAfterARollbackThatOnlyAnAddedCatalogReplicaKnows() {
+        Runnable addWitness = () -> {
+            cluster.addWitness();
+            cluster.announceTopology();
+            cluster.runFor(Duration.ofSeconds(2));
+        };
+
+        rollBackAllDisks(addWitness, () -> {}, () -> cluster.coordinator.crash());
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @Test
+    void waitsForNoCatalogReplicaThatIsRemovedDuringItsStart() {
+        cluster.addWitness();
+        ClusterState withOneWitness = cluster.topology.getState();
+        cluster.addWitness().crash();
+        cluster.restart(0, cluster.get(0).disk);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.get(0).isReady()).isFalse();
+
+        cluster.publishTopology(withOneWitness.toBuilder());
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.get(0).isReady()).isTrue();
+    }
+
+    @Test
     void asksOnlyTheCoordinatorsThatHaveWrittenInALargeCluster() {
         ClusterState.Builder state = cluster.topology.getState().toBuilder();
         IntStream.range(0, 20)

@@ -279,7 +279,7 @@ final class TestCluster {
         IntStream.of(indexes).forEach(index -> restart(index, get(index).disk));
     }
 
-    /** Adds a catalog replica that only witnesses the disks' progress. The intake nodes learn of it at their next start. */
+    /** Adds a catalog replica that only witnesses the disks' progress. The intake nodes learn of it with their next topology. */
     SimulatedNode addWitness() {
         String id = "catalog-" + witnessDisks.size();
         topology = new Topology(topology.getState().toBuilder()
