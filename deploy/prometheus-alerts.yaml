@@ -94,16 +94,25 @@ groups:
           summary: "Join workers are {{ $value | humanizePercentage }} busy, which leaves little room for replans."
 
       - alert: ShuntDecisionLogBehind
-        expr: min_over_time(shunt_decision_log_backlog_bytes[5m]) > 1e6
+        expr: min_over_time(shunt_decision_log_backlog_bytes[5m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of the decision log of {{ $labels.node }} is slow or full. Its queries fail once its buffer is full."
+          summary: "No replica group confirms the decision records of {{ $labels.node }}. Its queries fail once its spool is full."
 
       - alert: ShuntDecisionsNotLogged
-        expr: increase(shunt_decision_log_dropped_total[10m]) > 0
+        expr: shunt_decision_log_gaps_total > 0 unless shunt_decision_log_gaps_total == shunt_decision_log_gaps_total offset 10m
         labels: {severity: ticket}
         annotations:
-          summary: "The decision log of {{ $labels.node }} may have lost records, because its disk failed a sync."
+          summary: "{{ $labels.node }} has reported a gap in its decision records, after a crash or the loss of files."
+
+      # The range outlasts a coordinator's restart, after which a consumer that has stopped has no series.
+      - alert: ShuntDecisionFeedBehind
+        expr: >-
+          time() - max by (consumer, partition) (max_over_time(shunt_decision_feed_position_seconds[7d]))
+          > scalar(max(shunt_retention_seconds)) / 4
+        labels: {severity: page}
+        annotations:
+          summary: "The feed consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} behind. Its backlog expires with the retention."
 
       - alert: ShuntGroupsUnderReplicated
         expr: max(shunt_under_replicated_groups) > 0 and max(shunt_changing_groups) == 0

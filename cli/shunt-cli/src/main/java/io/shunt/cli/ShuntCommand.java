@@ -1,5 +1,7 @@
 package io.shunt.cli;
 
+import io.shunt.cli.history.ParcelCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.ShuntException;
@@ -51,6 +53,7 @@ public final class ShuntCommand {
             ClusterCommand.class,
             RulesCommand.class,
             DecisionsCommand.class,
+ParcelCommand.class,
             StatusCommand.class,
             ScreenCommand.class,
             SweepCommand.class,

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One logged verdict, with everything that determined it.
  *
- * @param decisionId 32 hexadecimal digits, which identify this record in every search and copy
- * @param coordinator the coordinator whose log holds it
+ * @param decisionId 32 hexadecimal digits, which are equal in every copy of this record, and in the records of all attempts of
+ *     its query that had this outcome
+ * @param coordinator the coordinator that recorded it
  * @param type {@code screen}, {@code sweep} or {@code recall}. Releases before 0.4.0 logged a recall as a sweep
  * @param at when the verdict was recorded, on that coordinator's clock
  * @param matchingVersion the version of text and code matching that gave the verdict

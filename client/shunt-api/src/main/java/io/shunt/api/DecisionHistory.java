@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param gaps what could not be searched, and so can hide a decision
  */
 public record DecisionHistory(List<Decision> decisions, List<Log> logs, List<Gap> gaps) {
-    /** A coordinator's log, and the time from which it was searched. A log begins anew if its disk is replaced. */
+    /** A coordinator, and the time from which its records were searched: the start of the retention, or of its log from before 0.4.0. */
     public record Log(String coordinator, Instant from) {}
 
-    /** An inclusive time span on one coordinator's clock. A null bound is open. */
+    /** An inclusive time span. A null bound is open. {@code coordinator} can also name a replica group, such as {@code group-3}. */
     public record Gap(
             String coordinator,
             @Nullable Instant from,

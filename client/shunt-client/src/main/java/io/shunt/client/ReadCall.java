@@ -1,5 +1,7 @@
 package io.shunt.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.ClientMessage;
@@ -25,6 +27,13 @@ final class ReadCall<T> extends RoutedCall<T> {
     static ReadCall<ClusterState> createForDiscovery(CallContext context, Deadline deadline) {
         Request.Builder request = Request.newBuilder().setDiscovery(DiscoveryRequest.getDefaultInstance());
         return new ReadCall<>(context, request, deadline, Response::getDiscovery);
+    }
+
+    /** A coordinator is silent while it waits for a record of the feed. */
+    @Override
+    long getHedgeDelayNanos() {
+        long waitNanos = MILLISECONDS.toNanos(getRequest().getAdmin().getFeed().getWaitMillis());
+        return Math.max(super.getHedgeDelayNanos(), waitNanos == 0 ? 0 : waitNanos + MILLISECONDS.toNanos(500));
     }
 
     @Override

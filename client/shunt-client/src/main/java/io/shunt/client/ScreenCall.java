@@ -22,9 +22,25 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     private @Nullable StoreCall store;
     private boolean hasPostponedHedge;
     private int rejectedAttemptCount;
+private @Nullable Request identifiedRequest;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station, /* isOrdered= */ true);
+    }
+
+    /** All attempts have one query id, so the records of their verdicts have equal ids. */
+    @Override
+    Request getRequest() {
+        if (identifiedRequest == null) {
+            Request request = super.getRequest();
+            identifiedRequest = request.getScreen().getQueryId() != 0
+                    ? request
+                    : request.toBuilder()
+                            .setScreen(request.getScreen().toBuilder()
+                                    .setQueryId(context.getLoop().random().nextLong(1, Long.MAX_VALUE)))
+                            .build();
+        }
+        return identifiedRequest;
     }
 
     @Override

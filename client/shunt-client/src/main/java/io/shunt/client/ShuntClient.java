@@ -1,5 +1,13 @@
 package io.shunt.client;
 
+import java.util.function.BiFunction;
+
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionPage;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.api.ParcelHistory;
+
 import io.shunt.api.ClusterInfo;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.ErrorCode;
@@ -254,25 +262,55 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     /**
-     * Searches every coordinator's decision log for a parcel. What cannot be searched within {@code timeout} is a gap in
+     * Finds a parcel's decisions, also in the logs from before release 0.4.0. What cannot be searched within {@code timeout} is a gap in
      * the answer. The future completes on the common pool, which decodes the decisions.
      *
-     * @param from omits earlier decisions; null searches the whole logs
+     * @param from omits earlier decisions; null finds all
      */
     public CompletableFuture<DecisionHistory> findDecisions(String parcel, @Nullable Instant from, Duration timeout) {
-        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        DecisionsRequest.Builder request = DecisionsRequest.newBuilder()
-                .setSearchId(ThreadLocalRandom.current().nextLong())
-                .setParcel(parcel);
+        return searchHistory(DecisionsRequest.newBuilder().setParcel(parcel), from, timeout, DecisionCodec::mergeReports);
+    }
+
+    /**
+     * Finds a parcel's retained scans and decisions through the index. What cannot be searched within {@code timeout} is a gap in
+     * the answer. The future completes on the common pool.
+     *
+     * @param from omits earlier scans and decisions; null finds all
+     */
+    public CompletableFuture<ParcelHistory> findParcel(String parcel, @Nullable Instant from, Duration timeout) {
+        return searchHistory(
+                DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true), from, timeout, DecisionCodec::decodeParcel);
+    }
+
+    /**
+     * Reads the next page of the decision feed. The future completes on the common pool.
+     *
+     * @param timeout in addition to the request's wait
+     */
+    public CompletableFuture<DecisionPage> readDecisionFeed(DecisionFeedRequest request, Duration timeout) {
+        return readHistory(
+                AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request)),
+                timeout.plus(request.maxWait()),
+                response -> DecisionCodec.decodePage(response.getFeed()));
+    }
+
+    private <T> CompletableFuture<T> searchHistory(
+            DecisionsRequest.Builder request, @Nullable Instant from, Duration timeout, BiFunction<List<DecisionReport>, @Nullable Instant, T> decoder) {
+        request.setSearchId(ThreadLocalRandom.current().nextLong());
         if (from != null) {
             request.setFrom(ScanCodec.encodeTime(from));
         }
-        var call =
-                wire.callAdmin(AdminRequest.newBuilder().setDecisions(request).build(), timeout);
+        return readHistory(
+                AdminRequest.newBuilder().setDecisions(request),
+                timeout,
+                response -> decoder.apply(response.getDecisions().getReportsList(), from));
+    }
+
+    private <T> CompletableFuture<T> readHistory(AdminRequest.Builder request, Duration timeout, Function<AdminResponse, T> decoder) {
+        Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
+        var call = wire.callAdmin(request.build(), timeout);
         return CallFutures.propagateCancellation(
-                call.thenApplyAsync(response -> requireBeforeDeadline(
-                        DecisionCodec.mergeReports(response.getDecisions().getReportsList()), deadline)),
-                call);
+                call.thenApplyAsync(response -> requireBeforeDeadline(decoder.apply(response), deadline)), call);
     }
 
     /** Reads the cluster's stations, scorers and retention. It also tells that the cluster accepts the token. */

@@ -108,7 +108,7 @@ public final class Coordinator implements Component {
             return "waiting for a majority of the catalog replicas";
         }
         if (decisionRecorder.isExhausted()) {
-            return "cannot write the decision log, and its buffer is full";
+            return "cannot record verdicts, because the decision spool or its disk is full";
         }
         boolean connecting = loop.nanoTime() - startedAtNanos < MAX_CONNECT_NANOS && engine.hasUnreachedWorker();
         return connecting ? "connecting to the workers" : null;
@@ -207,7 +207,7 @@ public final class Coordinator implements Component {
                         Math.max(0, remainingNanos),
                         response -> request.respond(Response.newBuilder().setCatalog(response)));
             case ADMIN -> {
-                if (message.getAdmin().hasDecisions()) {
+                if (message.getAdmin().hasDecisions() || message.getAdmin().hasFeed()) {
                     searchDecisions(request, grant);
                 } else if (message.getAdmin().hasReadiness()) {
                     requireController(grant);
@@ -263,7 +263,7 @@ public final class Coordinator implements Component {
                 request::fail);
     }
 
-    /** No search reads a removed coordinator's log, and the gap that stands for it ends soon after the removal. */
+    /** No search reads a removed coordinator's spool, and the gap that stands for it ends soon after the removal. */
     private void checkNotRemoved() {
         Topology topology = engine.getTopology();
         if (topology.getState().getRemovedCoordinatorsCount() > 0 && topology.findMember(nodeId) == null) {

@@ -1,19 +1,59 @@
 package io.shunt.json;
 
+import io.shunt.api.DecisionPage;
+import java.util.List;
+import io.shunt.api.ParcelHistory;
+
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** The JSON form of a parcel's past decisions. */
+/** The JSON form of past decisions. */
 public final class DecisionJson {
     private DecisionJson() {}
 
     /** Writes every field of a history except {@code decisions} into the current object. */
     public static void writeCoverageFields(JsonGenerator json, DecisionHistory history) {
         JsonOutput.writeArray(json, "logs", history.logs(), DecisionJson::writeLog);
-        JsonOutput.writeArray(json, "gaps", history.gaps(), DecisionJson::writeGap);
+        writeGaps(json, history.gaps());
+    }
+
+    /** Writes every field of a parcel's history except {@code decisions} into the current object. */
+    public static void writeScansAndGaps(JsonGenerator json, ParcelHistory history) {
+        JsonOutput.writeArray(json, "scans", history.scans(), ScanJson::write);
+        writeGaps(json, history.gaps());
+    }
+
+    /** Writes every field of a page except {@code decisions} into the current object. */
+    public static void writePageFields(JsonGenerator json, DecisionPage page) {
+        json.writeStringProperty("cursor", page.cursor());
+        writeTime(json, "position", page.position());
+        writeGaps(json, page.gaps());
+    }
+
+    /** Writes a line for each gap, which has the type {@code gap}, and then one for each decision. */
+    public static void writeLines(JsonGenerator json, DecisionPage page) {
+        for (DecisionHistory.Gap gap : page.gaps()) {
+            json.writeStartObject();
+            json.writeStringProperty("type", "gap");
+            writeGapFields(json, gap);
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+        for (Decision decision : page.decisions()) {
+            writeDecision(json, decision);
+            json.writeRaw('\n');
+        }
+    }
+
+    private static void writeGaps(JsonGenerator json, List<DecisionHistory.Gap> gaps) {
+        JsonOutput.writeArray(json, "gaps", gaps, (_, gap) -> {
+            json.writeStartObject();
+            writeGapFields(json, gap);
+            json.writeEndObject();
+        });
     }
 
     public static void writeDecision(JsonGenerator json, Decision decision) {
@@ -46,13 +86,11 @@ public final class DecisionJson {
         json.writeEndObject();
     }
 
-    private static void writeGap(JsonGenerator json, DecisionHistory.Gap gap) {
-        json.writeStartObject();
+    private static void writeGapFields(JsonGenerator json, DecisionHistory.Gap gap) {
         json.writeStringProperty("coordinator", gap.coordinator());
         writeTime(json, "from", gap.from());
         writeTime(json, "to", gap.to());
         json.writeStringProperty("reason", gap.reason());
-        json.writeEndObject();
     }
 
     private static void writeTime(JsonGenerator json, String field, @Nullable Instant time) {

@@ -132,12 +132,7 @@ public final class QueryEngine implements Component {
                 new Reoptimizer(config, new Optimizer(model, policy.scorerOrder()), policy.rules()),
                 metrics,
                 loop.random());
-        pins = new PinRounds(pinner, loop, pin -> {
-            onTopology(pin.topology());
-            if (pin.ruleVersion() == 0) {
-                decisionRecorder.onEmptyCatalog();
-            }
-        });
+        pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
         refusals = new RefusalSender(loop, pins);
         queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);

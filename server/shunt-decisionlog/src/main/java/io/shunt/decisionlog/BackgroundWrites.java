@@ -1,75 +1,81 @@
 package io.shunt.decisionlog;
 
-import io.shunt.api.ErrorCode;
-import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.runtime.BackgroundExecutor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.wire.Failure;
-import io.shunt.query.execution.result.Decisions;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
+import io.shunt.query.execution.result.Decisions;
+import java.util.Deque;
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.codec.Failures;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import io.shunt.decisionlog.spool.Spool;
 
-/** One event loop's results that bypass the buffer. The writer's thread writes a part of each in turn. */
+/** The results that are too large for the event loop, or found no mapped file. The spool writes a file of each in turn. */
 final class BackgroundWrites {
-    private static final class Job {
-        final Decisions decisions;
-        final Iterator<Decisions.Decision> remainingItems;
-        final Runnable onRecorded;
-        final Consumer<Failure> onFailure;
+    private static final int FRAMES_PER_FILE = 8;
 
-        Job(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
-            this.decisions = decisions;
-            this.remainingItems = decisions.items().iterator();
-            this.onRecorded = onRecorded;
-            this.onFailure = onFailure;
-        }
-    }
+    /** The iterator is first, so that comparing two jobs never compares their verdicts. */
+    private record Job(
+            Iterator<Decisions.Decision> remainingItems, Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {}
 
-    private final BackgroundExecutor executor;
-    private final LogWriter writer;
-    private final Runnable scheduleSync;
-    private final SequencedSet<Job> jobs = new LinkedHashSet<>();
+    private final EventLoop loop;
+    private final Spool spool;
+    private final SpoolFiles files;
+    private final Deque<Job> jobs = new ArrayDeque<>();
+    /** Only the spool's thread uses it. */
+    private final FrameEncoder encoder = new FrameEncoder();
+
     private boolean isWriting;
 
-    BackgroundWrites(BackgroundExecutor executor, LogWriter writer, Runnable scheduleSync) {
-        this.executor = executor;
-        this.writer = writer;
-        this.scheduleSync = scheduleSync;
+    BackgroundWrites(EventLoop loop, Spool spool, SpoolFiles files) {
+        this.loop = loop;
+        this.spool = spool;
+        this.files = files;
     }
 
     Cancellable addJob(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
-        var job = new Job(decisions, onRecorded, onFailure);
+        var job = new Job(decisions.items().iterator(), decisions, onRecorded, onFailure);
         jobs.add(job);
-        writeNextPart();
+        writeNextFile();
         return () -> jobs.remove(job);
     }
 
-    private void writeNextPart() {
+    private void writeNextFile() {
         if (isWriting || jobs.isEmpty()) {
             return;
         }
         isWriting = true;
-        Job job = jobs.getFirst();
-        jobs.addLast(job);
-        executor.submit(
-                () -> writer.writeDecisions(job.decisions, job.remainingItems),
-                hasMore -> endPart(job, hasMore ? null : job.onRecorded),
-                failure -> endPart(
-                        job,
-                        () -> job.onFailure.accept(Failures.create(
+        Job job = jobs.remove();
+        jobs.add(job);
+        long atMillis = loop.wallTimeMillis();
+        List<Frame> frames = new ArrayList<>();
+        spool.writeFile(
+                () -> {
+                    while (frames.size() < FRAMES_PER_FILE && job.remainingItems().hasNext()) {
+                        frames.add(encoder.encodeFrame(job.decisions(), job.remainingItems(), atMillis, Shipper.TARGET_ROW_BYTES));
+                    }
+                    return frames.stream().map(Frame::batch).toList();
+                },
+                fileId -> {
+                    files.addFile(fileId, frames, atMillis);
+                    finishFile(job, job.remainingItems().hasNext() ? null : job.onRecorded());
+                },
+                exception -> finishFile(job, () -> job.onFailure()
+                        .accept(Failures.create(
                                 ErrorCode.OVERLOADED,
-                                "cause=decision_log: the verdicts cannot be recorded: " + failure.getMessage()))));
+                                "cause=decision_log: the verdicts cannot be recorded: " + exception.getMessage()))));
     }
 
-    /** {@code callback} is null if the job has further parts. */
-    private void endPart(Job job, @Nullable Runnable callback) {
+    /** {@code callback} is null if the job has further files. */
+    private void finishFile(Job job, @Nullable Runnable callback) {
         isWriting = false;
         Runnable action = callback != null && jobs.remove(job) ? callback : () -> {};
-        scheduleSync.run();
-        writeNextPart();
+        writeNextFile();
         action.run();
     }
 }

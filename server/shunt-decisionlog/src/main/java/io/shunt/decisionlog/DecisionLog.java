@@ -1,215 +1,191 @@
 package io.shunt.decisionlog;
 
-import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.protocol.runtime.BackgroundExecutor;
+import java.util.function.LongConsumer;
+
+import java.util.OptionalLong;
+
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.runtime.LoopGroup;
-import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.protocol.wire.Failure;
-import io.shunt.query.execution.result.DecisionRecorder;
-import io.shunt.query.execution.result.Decisions;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import io.shunt.protocol.runtime.Component;
 import java.util.function.Consumer;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.query.execution.result.DecisionRecorder;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Failure;
+import java.time.Instant;
+import java.util.concurrent.atomic.LongAdder;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.Pin;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.wire.WriteAck;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Records the verdicts that this coordinator sends to its callers: all those of a screen, and the flagged ones of a sweep.
- *
- * <p>The event loop appends a result's records to a {@link RecordBuffer} in mapped files, and a background thread copies
- * them to the log and syncs it. A result that is large, or finds the buffer full, waits until that thread has written it.
+ * Records the verdicts that one event loop sends to its callers: all those of a screen, and the flagged ones of a sweep or recall.
+ * A record is in the {@link Spool} before its verdict is sent, and stays there until a replica group has confirmed it.
  */
-public final class DecisionLog implements DecisionRecorder {
-    /** The log's directory in a coordinator's data directory. */
-    public static final String DIRECTORY_NAME = "decisions";
+public final class DecisionLog implements Component, DecisionRecorder {
+    /** Encoding more would delay the event loop by over a millisecond or two. */
+    private static final int MAX_INLINE_BYTES = 1 << 20;
 
-    private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long REPLACEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long TICK_NANOS = SECONDS.toNanos(1);
+    private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final long DRAIN_POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final int MAX_FINDING_BYTES = 1 << 20;
 
-    private final String nodeId;
-    private final Path directory;
-    private final RecordBuffer buffer;
-    private final LoopGroup<DecisionLog> loopLogs;
-
-    // Confined to the event loop.
     private final EventLoop loop;
-    private final BackgroundExecutor executor;
+    private final Spool spool;
+    private final Consumer<LongConsumer> pinRuleVersion;
+    private final FeedClock clock;
+    private final SpoolFiles files;
     private final BackgroundWrites backgroundWrites;
+    private final FrameEncoder encoder = new FrameEncoder();
+    private final LongAdder recordCounter;
+    /** The disk is new, and no pin has shown yet whether an earlier disk can have had records. */
+    private boolean isLossUndecided;
 
-    /** They run once the batch is on the executor's queue. */
-    private final List<Runnable> followers = new ArrayList<>();
+    private Cancellable timer = () -> {};
 
-    private boolean hasUnflushedRecords;
-    private boolean isFlushPending;
-    private boolean hasWriteFailed;
-    private boolean hasSeenEmptyCatalog;
-    private boolean closed;
-    private Cancellable flushTimer = () -> {};
-
-    // Confined to the executor.
-    private final LogWriter writer;
-
-    /**
-     * Keeps at most {@code maxBytes} in {@code directory}, and {@code bufferBytes} beside it.
-     * The executor should run nothing else.
-     */
-    public DecisionLog(
-            NodeContext context, BackgroundExecutor executor, Path directory, long maxBytes, long bufferBytes) {
-        this.nodeId = context.nodeId();
-        this.directory = directory;
+    /** The writer must get each topology before this component. {@code pinRuleVersion} passes the active version, or 0, to its argument. */
+    public DecisionLog(NodeContext context, Spool spool, QuorumWriter writer, Consumer<LongConsumer> pinRuleVersion) {
         this.loop = context.loop();
-        this.executor = executor;
-        loopLogs = new LoopGroup<>();
-        loopLogs.add(loop, this);
-        writer = new LogWriter(context, directory, maxBytes, bufferBytes);
-        buffer = writer.getBuffer();
-        backgroundWrites = new BackgroundWrites(executor, writer, this::onRecordsAdded);
-        context.metrics().registerGauge("decision_log_backlog_bytes", buffer::getUsedBytes);
-        isFlushPending = true;
-        flush();
-        scheduleReplacement();
+        this.spool = spool;
+        this.pinRuleVersion = pinRuleVersion;
+        clock = new FeedClock(loop);
+        files = new SpoolFiles(context, spool, writer, clock);
+        backgroundWrites = new BackgroundWrites(loop, spool, files);
+        recordCounter = context.metrics().getCounter("decision_log_records_total");
     }
 
-    /**
-     * Lets another event loop write to the files of {@code first}, within the same limits. {@code executor} must run on the
-     * same thread as that of {@code first}.
-     */
-    public DecisionLog(DecisionLog first, EventLoop loop, BackgroundExecutor executor) {
-        this.loop = loop;
-        this.executor = executor;
-        nodeId = first.nodeId;
-        directory = first.directory;
-        buffer = first.buffer;
-        writer = first.writer;
-        backgroundWrites = new BackgroundWrites(executor, writer, this::onRecordsAdded);
-        loopLogs = first.loopLogs;
-        loopLogs.add(loop, this);
+    @Override
+    public void start() {
+        Spool.Leftovers leftovers = spool.getLeftovers();
+        switch (leftovers.loss()) {
+            case NONE -> {}
+            case UNCLEAN_STOP ->
+                files.addGap(
+                        leftovers.confirmedMillis(),
+                        "the coordinator crashed, wrote no log or lost files; after a crash, records are missing only if its machine or disk failed too");
+            case NEW_DISK -> {
+                isLossUndecided = true;
+                pinRuleVersion.accept(this::decideLoss);
+            }
+        }
+        tick();
+    }
+
+    private void decideLoss(long ruleVersion) {
+        isLossUndecided = false;
+        if (ruleVersion != 0) {
+            files.addGap(0, "the coordinator started on an empty disk after the first rule version, so any earlier disk's unreplicated records are lost");
+        }
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        files.getShipper().setTopology(topology);
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (envelope.hasStorage()) {
+            for (WriteAck ack : envelope.getStorage().getWriteReply().getAcksList()) {
+                if (ack.hasOpenFeedRange()) {
+                    clock.recordRefusal(ack.getOpenFeedRange());
+                }
+            }
+        }
     }
 
     @Override
     public boolean tryRecordNow(Decisions decisions) {
-        if (!buffer.tryAppend(decisions)) {
+        if (decisions.sizeBytes() > MAX_INLINE_BYTES) {
             return false;
         }
-        onRecordsAdded();
+        long atMillis = loop.wallTimeMillis();
+        Frame frame = encoder.encodeFrame(decisions, decisions.items().iterator(), atMillis, Integer.MAX_VALUE);
+        if (!files.tryAppend(frame, atMillis)) {
+            return false;
+        }
+        recordCounter.add(decisions.count());
         return true;
     }
 
     @Override
     public Cancellable recordInBackground(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
-        return backgroundWrites.addJob(decisions, onRecorded, onFailure);
+        return backgroundWrites.addJob(
+                decisions,
+                () -> {
+                    recordCounter.add(decisions.count());
+                    onRecorded.run();
+                },
+                onFailure);
     }
 
     @Override
     public boolean isOverloaded() {
-        return hasWriteFailed || buffer.isHalfFull();
+        return spool.isOverloaded();
     }
 
     @Override
     public boolean isExhausted() {
-        return hasWriteFailed && !buffer.hasFreeSegment();
+        return spool.isExhausted();
     }
 
-    @Override
-    public void onEmptyCatalog() {
-        if (!hasSeenEmptyCatalog) {
-            hasSeenEmptyCatalog = true;
-            executor.submit(() -> LogMarker.LATE.delete(directory), _ -> {}, _ -> hasSeenEmptyCatalog = false);
-        }
-    }
-
-    /** Frees the mappings of a log that is discarded without {@link #close}. */
-    public void unmapBuffer() throws IOException {
-        buffer.close();
-    }
-
-    /** Writes what every event loop has queued, marks the log as complete and runs {@code onClosed}. Only the event loop calls it. */
-    public void close(Runnable onClosed) {
-        loopLogs.awaitActions(
-                loop,
-                (log, onFlushed) -> {
-                    log.closed = true;
-                    log.flushTimer.cancel();
-                    log.flush();
-                    onFlushed.run();
-                },
-                () -> {
-                    long nowMillis = loop.wallTimeMillis();
-                    executor.submit(() -> writer.close(nowMillis), _ -> onClosed.run(), _ -> onClosed.run());
-                });
-    }
-
-    /** Opens a search between two writes, so that it sees whole lines, and the records of every query that has ended. */
-    void openSearch(
-            DecisionsRequest request,
-            LogReader.Shared shared,
-            Consumer<DecisionSearch> onOpened,
-            Consumer<Exception> onFailure) {
-        loopLogs.awaitActions(
-                loop,
-                DecisionLog::addFollower,
-                () -> executor.submit(
-                        () -> {
-                            var search = new DecisionSearch(
-                                    nodeId,
-                                    directory,
-                                    request.getParcel(),
-                                    request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null,
-                                    shared);
-                            if (writer.hasFailed()) {
-                                search.addGap("the newest records are waiting for a disk that fails");
-                            }
-                            return search;
-                        },
-                        onOpened,
-                        onFailure));
-    }
-
-    private void addFollower(Runnable follower) {
-        followers.add(follower);
-        scheduleFlush();
-    }
-
-    private void scheduleReplacement() {
-        loop.schedule(REPLACEMENT_INTERVAL_NANOS, () -> {
-            if (!closed) {
-                executor.submit(
-                        Executors.callable(buffer::replaceOldSegments, true),
-                        _ -> scheduleReplacement(),
-                        _ -> scheduleReplacement());
+    /** Adds the records of a search that no replica group may have yet. Those that are only in files are a gap. */
+    public void addUnconfirmedRecords(DecisionsRequest request, DecisionReport.Builder report) {
+        long byteCount = 0;
+        for (ByteString batch : files.getShipper().findRecords(request.getParcel())) {
+            byteCount += batch.size();
+            if (byteCount <= MAX_FINDING_BYTES) {
+                report.addBatches(batch);
             }
-        });
+        }
+        OptionalLong backlogMillis = byteCount > MAX_FINDING_BYTES ? OptionalLong.of(files.getConfirmedMillis()) : files.findBacklogMillis();
+        backlogMillis.ifPresent(millis -> report.addGaps(DecisionCodec.encodeGap(
+                millis == 0 ? null : Instant.ofEpochMilli(millis),
+                null,
+                "records are waiting in the coordinator's spool for a replica group; search again later")));
     }
 
-    private void onRecordsAdded() {
-        hasUnflushedRecords = true;
-        scheduleFlush();
+    /** Runs {@code onDrained} once every record is confirmed, or after a timeout. The next run ships the rest. */
+    public void drain(Runnable onDrained) {
+        awaitConfirmation(loop.nanoTime() + DRAIN_TIMEOUT_NANOS, onDrained);
     }
 
-    private void scheduleFlush() {
-        if (!isFlushPending && !closed) {
-            isFlushPending = true;
-            flushTimer = loop.schedule(BATCH_DELAY_NANOS, this::flush);
+    /** Completes the spool after the last query. */
+    public void close(Runnable onClosed) {
+        timer.cancel();
+        files.close();
+        saveConfirmedTime();
+        spool.close(isLossUndecided || files.hasUnconfirmedGap(), onClosed);
+    }
+
+    private void awaitConfirmation(long endNanos, Runnable onDrained) {
+        files.getShipper().flush();
+        if (files.isConfirmed() || loop.nanoTime() >= endNanos) {
+            onDrained.run();
+        } else {
+            loop.schedule(DRAIN_POLL_NANOS, () -> awaitConfirmation(endNanos, onDrained));
         }
     }
 
-    private void flush() {
-        hasUnflushedRecords = false;
-        executor.submit(writer::flushBuffer, this::onFlushEnded, _ -> onFlushEnded(false));
-        followers.forEach(Runnable::run);
-        followers.clear();
+    private void tick() {
+        timer = loop.schedule(TICK_NANOS, this::tick);
+        files.tick();
+        saveConfirmedTime();
     }
 
-    private void onFlushEnded(boolean isWritten) {
-        isFlushPending = false;
-        hasWriteFailed = !isWritten;
-        if (hasWriteFailed || !followers.isEmpty() || hasUnflushedRecords) {
-            scheduleFlush();
-        }
+    private void saveConfirmedTime() {
+        spool.setConfirmedMillis(isLossUndecided ? 0 : files.getConfirmedMillis());
     }
 }

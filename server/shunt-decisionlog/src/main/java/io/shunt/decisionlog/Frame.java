@@ -1,24 +1,44 @@
 package io.shunt.decisionlog;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.storage.row.DecisionRows;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import io.shunt.storage.row.ParcelHash;
+import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.protocol.codec.ScanCodec;
 
-/** Records of one query, with consecutive ids. {@code lines} has an array, and no checksums. */
-record Frame(DecisionId firstId, int recordCount, long atMillis, ByteBuffer lines) {
-    DecisionId getLastId() {
-        return firstId.plus(recordCount - 1);
+/**
+ * Records that are spooled and shipped together.
+ *
+ * @param batch an encoded {@code DecisionBatch} without its coordinator. Their concatenation is one too
+ * @param station that of a screen's first scan; null if the frame may go to any replica group
+ */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+record Frame(ByteString batch, int[] parcelHashes, @Nullable String station) {
+    static Frame ofGap(DecisionGap gap) {
+        return new Frame(DecisionBatch.newBuilder().addGaps(gap).build().toByteString(), new int[] {DecisionRows.GAP_HASH}, null);
     }
 
-    /** Returns the records that follow {@code id}, which are all if that is null or of another run. */
-    Frame skipThrough(@Nullable DecisionId id) {
-        if (id == null || id.runId() != firstId.runId() || id.sequenceNumber() < firstId.sequenceNumber()) {
-            return this;
-        }
-        int skippedCount = (int) Math.min(recordCount, id.sequenceNumber() - firstId.sequenceNumber() + 1);
-        ByteBuffer rest = lines.duplicate();
-        for (int count = 0; count < skippedCount; ) {
-            count += rest.get() == '\n' ? 1 : 0;
-        }
-        return new Frame(firstId.plus(skippedCount), recordCount - skippedCount, atMillis, rest);
+    /** Restores the frame of one query from the spool. */
+    static Frame decode(ByteString batch) {
+        QueryDecisions query = DecisionBatches.parse(batch).getQueries(0);
+        int[] parcelHashes = query.getRowsList().stream()
+                .map(row -> row.getScan().toByteArray())
+                .mapToInt(scan -> ParcelHash.hashScan(scan, 0, scan.length))
+                .toArray();
+        boolean isScreen = query.getType() == QueryDecisions.Type.SCREEN;
+        return new Frame(batch, parcelHashes, isScreen ? ScanCodec.decodeStation(query.getRows(0).getScan()) : null);
+    }
+
+    boolean isGap() {
+        return parcelHashes[0] == DecisionRows.GAP_HASH;
+    }
+
+    boolean mayHaveParcel(int parcelHash) {
+        return IntStream.of(parcelHashes).anyMatch(hash -> hash == parcelHash);
     }
 }

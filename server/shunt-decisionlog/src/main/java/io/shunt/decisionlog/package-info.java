@@ -1,4 +1,4 @@
-/** Writes and searches the JSON Lines log of the verdicts that a coordinator returned. */
+/** Records a coordinator's verdicts, and ships the records to replica groups. See docs/decisions.md. */
 @NullMarked
 package io.shunt.decisionlog;
 

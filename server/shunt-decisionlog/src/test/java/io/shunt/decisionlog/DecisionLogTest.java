@@ -1,504 +1,244 @@
 package io.shunt.decisionlog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
-
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
-import io.shunt.api.RuleMatcher.Match;
-import io.shunt.api.Scan;
-import io.shunt.api.Verdict;
-import io.shunt.json.JsonOutput;
-import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.wire.DecisionReport;
-import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.api.DecisionPage;
 import io.shunt.query.execution.result.Decisions;
-import io.shunt.testkit.SimulatedBackgroundExecutor;
-import io.shunt.testkit.SimulatedEventLoop;
-import io.shunt.testkit.SimulatedNetwork;
-import io.shunt.testkit.SimulatedNode;
-import io.shunt.testkit.VirtualScheduler;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import org.junit.jupiter.params.provider.EnumSource;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.decisionlog.spool.MemorySpool;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shunt.api.ParcelHistory;
+import io.shunt.api.Scan;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.query.plan.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shunt.api.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import static io.shunt.decisionlog.TestCluster.listParcels;
+import io.shunt.api.RuleMatcher.Match;
+import io.shunt.query.execution.result.Decisions.QueryType;
+
+/** P9, and the lookup by parcel. */
 class DecisionLogTest {
     private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"));
-    private static final long MAX_BYTES = 1L << 30;
-    private static final DecisionsRequest REQUEST =
-            DecisionsRequest.newBuilder().setParcel("P").build();
 
-    private final VirtualScheduler scheduler = new VirtualScheduler(1);
-    private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("coordinator-0");
-    private final NodeContext context = node.getContext();
-    private Path directory;
+    private TestCluster cluster = new TestCluster(1).startCoordinator();
 
-    @BeforeEach
-    void setDirectory(@TempDir Path temporaryDirectory) {
-        directory = temporaryDirectory.resolve("decisions");
-    }
+    @ParameterizedTest
+    @EnumSource(QueryType.class)
+    void findsEveryFieldBeforeAndAfterTheRecordIsReplicated(QueryType type) {
+        String parcel = "P\"\\\n é😀" + "x".repeat(200);
+        Scan scan = new Scan("intake-0", "tunnel-2", "88213", Instant.parse("+10000-01-01T00:59:59.5Z"), parcel, "Łódź", "Norte SA", "gb", "NA", "0507", "UN3480", "text", 0L, Long.MAX_VALUE, 1.5);
+        Instant time = cluster.getTime().truncatedTo(ChronoUnit.MILLIS);
+        cluster.tryRecord(cluster.createDecisions(type, List.of(cluster.createScan(0, "other"), scan), BLOCKED));
 
-    @Test
-    void recordsEveryFieldOfScanAndVerdict() throws IOException {
-        String parcel = "P\"\\\n é😀\u001b";
-        Scan scan = new Scan(
-                "intake-3",
-                "tunnel-2",
-                "88213",
-                Instant.parse("2027-01-07T10:15:30.120000001Z"),
-                parcel,
-                "Łódź",
-                "Norte SA",
-                "gb",
-                "NA",
-                "0507",
-                "UN3480",
-                "\"parcel\":\"other\"",
-                0L,
-                Long.MAX_VALUE,
-                1.5);
-        DecisionLog log = openLog(MAX_BYTES);
-        new TestQuery(false, scan, BLOCKED, 2).recordIn(log);
-        settle();
+        ParcelHistory history = cluster.findParcel(parcel);
 
-        Decision expected = new Decision(
-                "",
-                directory.toString(),
-                "screen",
-                Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS),
-                "00000000000000ff",
-                8,
-                TestQuery.MATCHING_VERSION,
-                BLOCKED,
-                Map.of("risk", 412),
-                "00000000000000ab",
-                scan);
-        assertThat(search(parcel).decisions())
+        assertThat(history.decisions())
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("decisionId")
-                .containsExactly(expected, expected);
-        assertThat(search(parcel).decisions())
-                .extracting(Decision::decisionId)
-                .doesNotHaveDuplicates()
-                .allMatch(id -> id.matches("[0-9a-f]{32}"));
-        assertThat(search(parcel).gaps()).isEmpty();
-        assertThat(search("other").decisions()).isEmpty();
-        assertThat(Files.readAllLines(LogFiles.list(directory).getFirst()))
-                .hasSize(4)
-                .allMatch(line -> line.startsWith("{"));
+                .containsExactly(new Decision("", "coordinator-0", type.name().toLowerCase(Locale.ROOT), time, "0000000000000001", 8, 77, BLOCKED, Map.of("risk", 412), "00000000000000ab", scan));
+        assertThat(history.gaps()).isEmpty();
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.spoolFiles.getFileCount()).isZero();
+        assertThat(cluster.findParcel(parcel)).isEqualTo(history);
     }
 
     @Test
-    void formatsTimesAsInstantDoes() {
-        var encoder = new RecordEncoder();
-        for (long epochSecond : new long[] {0, -1, 1_800_000_000}) {
-            for (int nano : new int[] {0, 1, 1_000, 1_000_000, 120_000_000, 999_999_999}) {
-                Instant time = Instant.ofEpochSecond(epochSecond, nano);
-                var query = new TestQuery(
-                        false, Scan.builder("intake-0", "1", time, "P").build(), BLOCKED, 1);
-                assertThat(UTF_8.decode(query.encodeLines(encoder, time.toEpochMilli()))
-                                .toString())
-                        .contains(
-                                "\"scanned_at\":\"" + time + "\"",
-                                "\"at\":\"" + Instant.ofEpochMilli(time.toEpochMilli()) + "\"");
+    void findsAParcelsScansAndVerdictsInEveryGroup() {
+        cluster = new TestCluster(2).startCoordinator();
+        List<Scan> scans = new ArrayList<>();
+        for (int groupId : new int[] {1, 0, 1}) {
+            scans.add(cluster.createScan(groupId, "P"));
+            cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(scans.getLast()), BLOCKED));
+            cluster.storeScan(scans.getLast());
+            cluster.storeScan(cluster.createScan(groupId, "other"));
+        }
+
+        ParcelHistory history = cluster.findParcel("P");
+
+        assertThat(history.scans()).isEqualTo(scans);
+        assertThat(history.decisions()).extracting(Decision::scan).isEqualTo(scans);
+        cluster.crashIntakes(4, 5, 6);
+        assertThat(cluster.findParcel("P").gaps()).extracting(DecisionHistory.Gap::coordinator).containsExactly("group-1");
+    }
+
+    @Test
+    void recordsOfAScreenAndASweepAddNoMessageToTheNextWrite() {
+        cluster = new TestCluster(2).startCoordinator();
+        List<String> receiverIds = new ArrayList<>();
+        cluster.network.observe((_, receiverId, envelope) -> {
+            if (envelope.getStorage().hasWriteRequest()) {
+                receiverIds.add(receiverId);
             }
-        }
-    }
-
-    @Test
-    void escapesEachCharacterAtEachOffsetAsTheGeneratorDoes() {
-        var encoder = new RecordEncoder();
-        for (char character = 0; character < 0x100; character++) {
-            for (int offset = 0; offset < 10; offset++) {
-                String parcel = "p".repeat(offset) + character + "q".repeat(character % 3);
-                var query = new TestQuery(false, createScan(parcel), BLOCKED, 1);
-                assertThat(UTF_8.decode(query.encodeLines(encoder, 0)).toString())
-                        .contains("\"parcel\":" + JsonOutput.format(json -> json.writeString(parcel)) + "}");
-            }
-        }
-    }
-
-    @Test
-    void recordsScreensAndSweepsInOrder() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        new TestQuery(false, createScan("P"), Match.CLEAR, 1).recordIn(log);
-        new TestQuery(true, createScan("P"), BLOCKED, 1).recordIn(log);
-        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
-        settle();
-        assertThat(search("P").decisions()).extracting(Decision::type).containsExactly("screen", "sweep", "screen");
-        assertThat(getDroppedCount()).isZero();
-    }
-
-    @Test
-    void deletesOldestFilesToStayWithinMaxBytes() throws IOException {
-        DecisionLog log = openLog(32_000);
-        for (int index = 0; index < 300; index++) {
-            new TestQuery(false, createScan("P" + index), Match.CLEAR, 1).recordIn(log);
-            settle();
-        }
-        assertThat(LogFiles.list(directory).stream()
-                        .mapToLong(file -> file.toFile().length())
-                        .sum())
-                .isBetween(24_000L, 32_000L);
-        assertThat(search("P0").decisions()).isEmpty();
-        assertThat(search("P0").gaps()).singleElement().satisfies(gap -> {
-            assertThat(gap.from()).isNull();
-            assertThat(gap.to()).isEqualTo(search("P0").logs().getFirst().from());
-            assertThat(gap.reason()).contains("the earlier records were deleted");
         });
-        for (int index = 280; index < 300; index++) {
-            Decision decision = search("P" + index).decisions().getFirst();
-            DecisionHistory recent = search("P" + index, decision.at());
-            assertThat(recent.decisions()).containsExactly(decision);
-            assertThat(recent.gaps()).isEmpty();
-            assertThat(DecisionSearch.findByParcel(
-                                    List.of(directory),
-                                    "P" + index,
-                                    decision.at().plusMillis(1))
-                            .decisions())
-                    .isEmpty();
+        cluster.recordScreen("P");
+        cluster.tryRecord(cluster.createDecisions(QueryType.SWEEP, List.of(cluster.createScan(1, "P")), BLOCKED));
+        cluster.runFor(Duration.ofMillis(150));
+
+        cluster.storeScan(cluster.createScan(0, "later"));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(receiverIds).containsExactlyInAnyOrderElementsOf(TestCluster.listIds(0, 1, 2, 3));
+        assertThat(cluster.readFeed(null).decisions()).extracting(Decision::type).containsExactly("screen", "sweep");
+    }
+
+    @Test
+    void recordSurvivesTheLossOfItsCoordinatorsAndAReplicasDiskAfter250Millis() {
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofMillis(250));
+
+        cluster.spoolFiles = new MemorySpool.Files();
+        cluster.startCoordinator();
+        for (int index = 0; index < 4; index++) {
+            cluster.crashIntakes(index);
+            cluster.startIntake(index, new MemoryDisk());
+            cluster.waitUntilReady();
         }
-        assertThat(search("P299").decisions()).hasSize(1);
+
+        assertThat(listParcels(cluster.findParcel("P").decisions())).containsExactly("P");
     }
 
     @Test
-    void writesLargeResultsInTheBackgroundAndLetsSmallOnesOvertakeThem() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        var large = new TestQuery(true, createScan("other"), BLOCKED, 200_000).recordIn(log);
-        var medium = new TestQuery(false, createScan("P"), BLOCKED, 5_000).recordIn(log);
-        assertThat(new TestQuery(true, createScan("P"), BLOCKED, 3)
-                        .recordIn(log)
-                        .get())
-                .isTrue();
-        assertThat(medium.get()).isNull();
-        scheduler.runFor(Duration.ofMillis(20));
-        assertThat(medium.get()).isTrue();
-        assertThat(search("P").decisions().stream().map(Decision::decisionId).distinct())
-                .hasSize(5_003);
-        assertThat(large.get()).isNull();
-        settle();
+    void restartedCoordinatorShipsItsSpoolWithTheSameIds() {
+        cluster.recordScreen("P");
+        List<Decision> decisions = cluster.findParcel("P").decisions();
+        cluster.crashIntakes(0, 1, 2, 3);
 
-        assertThat(large.get()).isTrue();
-        assertThat(context.metrics().takeSnapshot()).containsEntry("decision_log_records_total", 205_003.0);
-        assertThat(listGapReasons("P")).isEmpty();
+        cluster.startCoordinator().startCoordinator();
+        cluster.restartIntakes(0, 1, 2, 3);
+
+        assertThat(cluster.readFeed(null).decisions()).hasSize(1).isEqualTo(decisions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAGapForARecordThatPowerLossOrAnEmptyDiskTook(boolean losesDisk) {
+        Instant time = cluster.getTime();
+        cluster.recordScreen("P");
+        cluster.spoolFiles.losePower();
+        cluster.spoolFiles = losesDisk ? new MemorySpool.Files() : cluster.spoolFiles;
+
+        cluster.startCoordinator();
+
+        ParcelHistory history = cluster.findParcel("P");
+        assertThat(history.decisions()).isEmpty();
+        assertThat(history.gaps()).singleElement().matches(gap -> gap.from() == null && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
+        assertThat(cluster.readFeed(null).gaps()).isEqualTo(history.gaps());
+        assertThat(cluster.findParcel("other").gaps()).isEqualTo(history.gaps());
+        assertThat(cluster.findParcel("P", cluster.getTime()).gaps()).isEmpty();
     }
 
     @Test
-    void keepsRecordsWhileTheDirectoryIsUnwritableAndRefusesThoseThatDoNotFit() throws IOException {
-        Files.createFile(directory);
-        DecisionLog log = openLog(MAX_BYTES);
-        var screen = new TestQuery(false, createScan("P"), BLOCKED, 100);
-        for (int index = 0; index <= RecordBuffer.SEGMENT_COUNT; index++) {
-            var outcome = screen.recordIn(log);
-            settle();
-            assertThat(outcome.get()).isEqualTo(index < RecordBuffer.SEGMENT_COUNT);
-        }
-        assertThat(log.isOverloaded()).isTrue();
-        assertThat(log.isExhausted()).isTrue();
+    void backlogSurvivesPowerLossOnceItIsSynced() {
+        cluster.crashIntakes(0, 1, 2, 3);
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(2));
 
-        Files.delete(directory);
-        settle();
-        assertThat(log.isExhausted()).isFalse();
-        assertThat(log.isOverloaded()).isFalse();
-        assertThat(search("P").decisions()).hasSize(100 * RecordBuffer.SEGMENT_COUNT);
-        assertThat(listGapReasons("P")).isEmpty();
+        cluster.spoolFiles.losePower();
+        cluster.startCoordinator().restartIntakes(0, 1, 2, 3);
+
+        assertThat(listParcels(cluster.readFeed(null).decisions())).containsExactly("P");
     }
 
     @Test
-    void continuesASegmentAtTheRecordThatFailedAndTellsASearchMeanwhile() throws IOException {
-        var log = new DecisionLog(
-                context, new SimulatedBackgroundExecutor(node.getLoop(), () -> 0), directory, MAX_BYTES / 64, 16 << 20);
-        log.onEmptyCatalog();
-        settle();
-        // The first file has room for one write, and a dangling link prevents the next file's creation.
-        Path secondFile = directory.resolve("decisions-0000000001.jsonl");
-        Files.createSymbolicLink(secondFile, directory.resolve("missing"));
-        for (int count = 0; count < 50; count++) {
-            new TestQuery(true, createScan("other"), BLOCKED, 100).recordIn(log);
-        }
-        SearchScheduler searches = createSearchScheduler(log);
-        searches.pollSearch(REQUEST);
-        settle();
-        assertThat(Files.readAllLines(LogFiles.list(directory).getFirst())).hasSizeBetween(3, 4_999);
-        assertThat(searches.pollSearch(REQUEST).getGapsList())
-                .anyMatch(gap -> gap.getReason().contains("waiting for a disk"));
+    void shipsToAnotherGroupWhileTheStationsGroupIsDown() {
+        cluster = new TestCluster(2).startCoordinator();
+        cluster.crashIntakes(0, 1, 2, 3);
 
-        Files.delete(secondFile);
-        settle();
-        assertThat(search("other").decisions()).hasSize(5_000);
-        assertThat(listGapReasons("other")).isEmpty();
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(4));
+
+        assertThat(cluster.spoolFiles.getFileCount()).isZero();
+        assertThat(listParcels(cluster.findParcel("P").decisions())).containsExactly("P");
     }
 
     @Test
-    void divertsCallersBeforeScreensWaitForASlowDisk() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        var screen = new TestQuery(false, createScan("P"), BLOCKED, 100);
-        for (int index = 0; index < RecordBuffer.SEGMENT_COUNT; index++) {
-            assertThat(log.isOverloaded()).isEqualTo(index > 4);
-            assertThat(screen.recordIn(log).get()).isTrue();
-        }
-        var outcome = screen.recordIn(log);
-        assertThat(outcome.get()).isNull();
-        settle();
-
-        assertThat(outcome.get()).isTrue();
-        assertThat(search("P").decisions()).hasSize(900);
-        assertThat(listGapReasons("P")).isEmpty();
-    }
-
-    @Test
-    void appendsOnlyToSegmentsThatAreTooYoungForWriteback() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        Decisions decisions = new TestQuery(false, createScan("P"), BLOCKED, 1).createDecisions();
-        List<Path> firstFiles = BufferSegment.listFiles(RecordBuffer.locateDirectory(directory));
+    void longOutageKeepsItsBacklogInFilesAndStoresEachRowAtMostTwice() {
+        cluster.crashIntakes(2, 3);
         for (int second = 0; second < 30; second++) {
-            assertThat(log.tryRecordNow(decisions)).isTrue();
-            settle();
+            cluster.tryRecord(createSweep("P" + second, 1_000, 500));
+            cluster.runFor(Duration.ofSeconds(1));
         }
-        assertThat(BufferSegment.listFiles(RecordBuffer.locateDirectory(directory)))
-                .hasSameSizeAs(firstFiles)
-                .doesNotContainAnyElementsOf(firstFiles);
+        assertThat(cluster.getMetric("decision_log_backlog_bytes")).isGreaterThan(12e6);
+        assertThat(cluster.findParcel("P20-0").gaps()).singleElement().matches(gap -> gap.reason().contains("waiting in the coordinator's spool"));
 
-        node.getLoop().pause();
-        scheduler.runFor(Duration.ofSeconds(30));
-        assertThat(log.tryRecordNow(decisions)).isFalse();
+        cluster.restartIntakes(2, 3);
+        DecisionPage feed = cluster.readFeed(null);
+
+        assertThat(feed.decisions().stream().map(Decision::decisionId).distinct().count()).isEqualTo(30_000);
+        assertThat(feed.decisions().size()).isLessThanOrEqualTo(60_000);
+        assertThat(feed.gaps()).isEmpty();
+        assertThat(cluster.spoolFiles.getFileCount()).isZero();
     }
 
     @Test
-    void reportsCrashButNotCleanRestart() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
-        log.close(() -> {});
-        settle();
-        openLog(MAX_BYTES);
-        settle();
-        assertThat(search("P").decisions()).hasSize(1);
-        assertThat(listGapReasons("P")).isEmpty();
+    void recordsALargeResultInTheBackgroundWhileSmallOnesContinue() {
+        var isRecorded = new CompletableFuture<Boolean>();
+        Decisions large = createSweep("P", 100_000, 100);
+        assertThat(cluster.log.tryRecordNow(large)).isFalse();
+        cluster.log.recordInBackground(large, () -> isRecorded.complete(true), _ -> isRecorded.complete(false));
 
-        Files.writeString(LogFiles.list(directory).getLast(), "{\"parcel\":\"P\",\"sh", StandardOpenOption.APPEND);
-        openLog(MAX_BYTES);
-        settle();
-        assertThat(listGapReasons("P")).hasSize(2).last().asString().contains("crashed");
+        cluster.recordScreen("small");
+
+        assertThat(isRecorded).isNotDone();
+        assertThat(cluster.readFeed(null).decisions().size()).isEqualTo(100_001);
+        assertThat(isRecorded).isCompletedWithValue(true);
+        assertThat(cluster.getMetric("decision_log_records_total")).isEqualTo(100_001);
     }
 
     @Test
-    void reportsEachDamagedByteAndNeverReturnsAnAlteredRecord() throws IOException {
-        Path file = writeRun(3);
-        List<Decision> original = search("P1").decisions();
-        byte[] content = Files.readAllBytes(file);
-        for (int index = 0; index < content.length; index++) {
-            byte[] damaged = content.clone();
-            damaged[index] ^= 1;
-            Files.write(file, damaged);
-
-            assertThat(listGapReasons("P1")).as("index=%d", index).isNotEmpty();
-            assertThat(search("P1").decisions()).isSubsetOf(original);
+    void continuedLookupsReturnEveryRecordOfAFrequentParcel() {
+        for (int count = 0; count < 40; count++) {
+            Scan scan = Scan.builder("intake-0", "1", cluster.getTime(), "NOREAD").description("x".repeat(2_000)).build();
+            for (int repeatCount = 0; repeatCount < 50; repeatCount++) {
+                cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(scan), Match.CLEAR));
+            }
+            cluster.runFor(Duration.ofMillis(300));
         }
-    }
 
-    @Test
-    void reportsZeroedPageAndReadsPastIt() throws IOException {
-        Path file = writeRun(50);
-        byte[] content = Files.readAllBytes(file);
-        Arrays.fill(content, 0, 4_096, (byte) 0);
-        Files.write(file, content);
-
-        assertThat(listGapReasons("P1")).first().asString().contains(file.getFileName() + ":1: the line is damaged");
-        assertThat(search("P49").decisions()).hasSize(1);
-    }
-
-    @Test
-    void reportsMissingLineAndTruncatedFileAndMissingFile() throws IOException {
-        List<Path> files = List.of(writeRun(3), writeRun(3), writeRun(3), writeRun(3), writeRun(3));
-        assertThat(listGapReasons("P1")).isEmpty();
-        Files.writeString(files.get(0), Files.readString(files.get(0)).replaceFirst(".*\"P1\".*\n", ""));
-        Files.write(files.get(1), Files.readAllLines(files.get(1)).subList(0, 2));
-        Files.delete(files.get(3));
-
-        assertThat(listGapReasons("P1"))
-                .satisfiesExactly(
-                        warning -> assertThat(warning)
-                                .contains(files.get(0).getFileName() + ":4: the line is damaged, or"),
-                        warning ->
-                                assertThat(warning).contains(files.get(1).getFileName() + ":1: the previous file has"),
-                        warning ->
-                                assertThat(warning).contains(files.get(2).getFileName() + ":1: the previous file has"),
-                        warning -> assertThat(warning)
-                                .contains(files.get(4).getFileName() + ":1: the previous file is missing"));
-    }
-
-    @Test
-    void readsFormat1AndReportsItsZeroedBytes() throws IOException {
-        String content = """
-                {"type":"header","at":"2027-01-08T09:39:30.311Z","format":1,"coordinator":"coordinator-0"}
-                {"type":"start","at":"2027-01-08T09:39:30.300Z"}
-                {"type":"screen","at":"2027-01-08T09:39:34.219Z","query_id":"0d889de09f9ecdb4","rule_version":1,"verdict":"block","rule_ids":["ivory"],"scores":{"risk":291},"scan":{"station":"intake-0","scanned_at":"2027-01-08T09:39:32Z","id":"1","parcel":"P1","hs_code":"0507"}}
-                {"type":"stop","at":"2027-01-08T09:39:35.717Z"}
-                """;
-        Path file = Files.writeString(Files.createDirectory(directory).resolve("decisions-0000000000.jsonl"), content);
-        writeRun(2);
-        assertThat(search("P1").decisions())
-                .extracting(Decision::matchingVersion)
-                .containsExactlyInAnyOrder(1, TestQuery.MATCHING_VERSION);
-        assertThat(listGapReasons("P1")).isEmpty();
-
-        assertThat(search("P1").decisions())
-                .isEqualTo(search("P1").decisions())
-                .allMatch(decision -> decision.decisionId().matches("[0-9a-f]{32}"));
-
-        Files.writeString(file, content.replace("P1", "\0\0"));
-        assertThat(listGapReasons("P1")).singleElement().asString().contains(":3: the line is damaged");
-    }
-
-    @Test
-    void reportsDirectoryWithoutLogFiles() throws IOException {
-        Files.createDirectory(directory);
-
-        assertThat(listGapReasons("P")).containsExactly("there is no decision log file");
-    }
-
-    @Test
-    void boundsDamageByTheAdjacentIntactRecords() throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        for (String parcel : List.of("P0", "P1", "P2")) {
-            new TestQuery(false, createScan(parcel), BLOCKED, 1).recordIn(log);
-            settle();
+        ParcelHistory page = cluster.findParcel("NOREAD");
+        List<Decision> decisions = new ArrayList<>(page.decisions());
+        assertThat(page.gaps()).singleElement().matches(gap -> gap.reason().contains("size limit"));
+        for (int pageCount = 1; pageCount < 10 && !page.gaps().isEmpty(); pageCount++) {
+            page = cluster.findParcel("NOREAD", page.gaps().getFirst().from());
+            decisions.addAll(page.decisions());
         }
-        Path file = LogFiles.list(directory).getFirst();
-        Files.writeString(file, Files.readString(file).replace("P1", "PX"));
 
-        assertThat(search("P1").gaps())
-                .extracting(DecisionHistory.Gap::from, DecisionHistory.Gap::to)
-                .containsExactly(tuple(
-                        search("P0").decisions().getFirst().at(),
-                        search("P2").decisions().getFirst().at()));
+        assertThat(decisions.size()).isEqualTo(2_000);
     }
 
     @Test
-    void scheduledSearchFindsQueuedRecordsAndReportsTheUnreadRest() {
-        DecisionLog log = openLog(MAX_BYTES);
-        new TestQuery(false, createScan("other"), BLOCKED, 20_000).recordIn(log);
-        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(log);
-        SearchScheduler searches = createSearchScheduler(log);
+    void attemptsOfOneQueryShareTheirIdUnlessTheOutcomeDiffers() {
+        Decisions first = cluster.createDecisions(QueryType.SCREEN, List.of(cluster.createScan(0, "P")), BLOCKED);
+        cluster.tryRecord(first);
+        cluster.runFor(Duration.ofMillis(50));
+        cluster.tryRecord(first);
+        var newer = new Snapshot(9, ByteString.EMPTY, 77, 0xab, TestCluster.SNAPSHOT.scorerNames(), ScorerSet.NONE);
+        cluster.tryRecord(new Decisions(first.queryId(), QueryType.SCREEN, newer, 1, 300, first.items()));
 
-        assertThat(searches.pollSearch(REQUEST).getGapsList())
-                .singleElement()
-                .matches(gap -> !gap.hasFrom() && !gap.hasTo());
-        // Without pauses, the 6 blocks would be read 160 ms after the first poll.
-        scheduler.runFor(Duration.ofMillis(250));
-        assertThat(searches.pollSearch(REQUEST).getGapsList())
-                .singleElement()
-                .matches(gap -> gap.hasFrom() && !gap.hasTo());
-        settle();
-        DecisionReport report = searches.pollSearch(REQUEST);
-        assertThat(report.getFinished()).isTrue();
-        assertThat(report.getEntriesList()).hasSize(1);
-        assertThat(report.getGapsList()).isEmpty();
+        assertThat(cluster.readFeed(null).decisions()).hasSize(3);
+        assertThat(cluster.findParcel("P").decisions()).extracting(Decision::ruleVersion).containsExactly(8L, 9L);
     }
 
-    @Test
-    void scheduledSearchEndsWithAGapAtItsSizeLimit() {
-        DecisionLog log = openLog(MAX_BYTES);
-        new TestQuery(false, createScan("P"), BLOCKED, 20_000).recordIn(log);
-        SearchScheduler searches = createSearchScheduler(log);
-        searches.pollSearch(REQUEST);
-        settle();
-
-        DecisionReport report = searches.pollSearch(REQUEST);
-        assertThat(report.getFinished()).isTrue();
-        assertThat(report.getEntriesCount()).isBetween(1_000, 10_000);
-        assertThat(report.getGaps(0).getReason()).contains("size limit");
-    }
-
-    @Test
-    void boundsTheSearchesAndForgetsThoseThatAreNotPolled() {
-        SearchScheduler searches = createSearchScheduler(openLog(MAX_BYTES));
-        for (int id = 1; id <= SearchScheduler.MAX_SEARCH_COUNT; id++) {
-            searches.pollSearch(REQUEST.toBuilder().setSearchId(id).build());
-        }
-        assertThat(searches.pollSearch(REQUEST).getGaps(0).getReason()).contains("other searches");
-
-        scheduler.runFor(Duration.ofNanos(SearchScheduler.POLL_TIMEOUT_NANOS).plusSeconds(1));
-        searches.pollSearch(REQUEST);
-        settle();
-        assertThat(searches.pollSearch(REQUEST).getGapsList()).isEmpty();
-    }
-
-    private SearchScheduler createSearchScheduler(DecisionLog log) {
-        return new SearchScheduler(
-                context, new SimulatedBackgroundExecutor(node.getLoop(), () -> 10_000_000), log, /* cores= */ 1);
-    }
-
-    /** Logs the parcels P0, P1 and so on from a start to a clean stop, and returns their file. */
-    private Path writeRun(int recordCount) throws IOException {
-        DecisionLog log = openLog(MAX_BYTES);
-        for (int index = 0; index < recordCount; index++) {
-            new TestQuery(false, createScan("P" + index), BLOCKED, 1).recordIn(log);
-        }
-        log.close(() -> {});
-        settle();
-        return LogFiles.list(directory).getLast();
-    }
-
-    @Test
-    void closeWritesTheRecordsOfEveryEventLoop() throws IOException {
-        DecisionLog first = openLog(MAX_BYTES);
-        var otherLoop = new SimulatedEventLoop(scheduler);
-        var second = new DecisionLog(first, otherLoop, new SimulatedBackgroundExecutor(otherLoop, () -> 0));
-        new TestQuery(false, createScan("P"), BLOCKED, 1).recordIn(first);
-        new TestQuery(false, createScan("P"), BLOCKED, 2).recordIn(second);
-
-        first.close(() -> {});
-        settle();
-
-        assertThat(search("P").decisions()).hasSize(3);
-        assertThat(LogFiles.readLastLine(directory)).startsWith("{\"type\":\"stop\"");
-    }
-
-    private DecisionLog openLog(long maxBytes) {
-        var executor = new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000);
-        var log = new DecisionLog(context, executor, directory, maxBytes, /* bufferBytes= */ 320_000);
-        log.onEmptyCatalog();
-        return log;
-    }
-
-    private void settle() {
-        scheduler.runFor(Duration.ofSeconds(1));
-    }
-
-    private DecisionHistory search(String parcel) throws IOException {
-        return search(parcel, null);
-    }
-
-    /** Omits the gap at the end of a log that is still open, which {@link DecisionGapTest} covers. */
-    private DecisionHistory search(String parcel, Instant from) throws IOException {
-        DecisionHistory history = DecisionSearch.findByParcel(List.of(directory), parcel, from);
-        return new DecisionHistory(
-                history.decisions(),
-                history.logs(),
-                history.gaps().stream()
-                        .filter(gap -> !gap.reason().contains("has no stop record"))
-                        .toList());
-    }
-
-    private List<String> listGapReasons(String parcel) throws IOException {
-        return search(parcel).gaps().stream().map(DecisionHistory.Gap::reason).toList();
-    }
-
-    private long getDroppedCount() {
-        return context.metrics().getCounter("decision_log_dropped_total").sum();
-    }
-
-    private static Scan createScan(String parcel) {
-        return Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build();
+    private Decisions createSweep(String parcelPrefix, int rowCount, int descriptionLength) {
+        List<Scan> scans = IntStream.range(0, rowCount)
+                .mapToObj(index -> Scan.builder("intake-0", "1", cluster.getTime(), parcelPrefix + "-" + index)
+                        .description("x".repeat(descriptionLength))
+                        .build())
+                .toList();
+        return cluster.createDecisions(QueryType.SWEEP, scans, BLOCKED);
     }
 }

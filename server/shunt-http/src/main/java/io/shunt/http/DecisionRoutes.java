@@ -1,40 +1,99 @@
 package io.shunt.http;
 
-import io.shunt.api.Limits;
-import io.shunt.api.ShuntException;
-import io.shunt.json.DecisionJson;
-import io.shunt.json.Rfc3339;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.json.DecisionJson;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.time.Instant;
+import tools.jackson.core.JsonGenerator;
+import io.shunt.api.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.shunt.json.ResultJson;
+import io.shunt.json.Rfc3339;
+import java.util.Set;
+import io.shunt.api.ShuntException;
+import java.util.stream.Stream;
+import io.shunt.api.Verdict;
 
-/** A parcel's past decisions. */
+/** Past decisions, by parcel and as a feed. */
 final class DecisionRoutes {
     private DecisionRoutes() {}
 
     static List<Route> createRoutes() {
         return List.of(
-                Route.createGet("/v1/decisions", DecisionRoutes::findDecisions, "parcel", "from", "deadline_ms"));
+                Route.createGet("/v1/decisions", DecisionRoutes::findDecisions, "parcel", "from", "deadline_ms"),
+                Route.createGet("/v1/parcels/{parcel}", DecisionRoutes::findParcel, "from", "deadline_ms"),
+                Route.createGet(
+                        "/v1/decisions/feed", DecisionRoutes::readFeed, "cursor", "wait_ms", "verdict", "partition", "consumer"));
     }
 
     private static CompletableFuture<Reply> findDecisions(Exchange exchange) {
+        String parcel = requireParcel(exchange);
+        Instant from = findStartTime(exchange);
+        Duration deadline = getDeadline(exchange);
+        return exchange.call(client -> client.findDecisions(parcel, from, deadline))
+                .thenApply(history -> createReply(json -> DecisionJson.writeCoverageFields(json, history), history.decisions()));
+    }
+
+    private static CompletableFuture<Reply> findParcel(Exchange exchange) {
+        String parcel = requireParcel(exchange);
+        Instant from = findStartTime(exchange);
+        Duration deadline = getDeadline(exchange);
+        return exchange.call(client -> client.findParcel(parcel, from, deadline))
+                .thenApply(history -> createReply(json -> DecisionJson.writeScansAndGaps(json, history), history.decisions()));
+    }
+
+    private static CompletableFuture<Reply> readFeed(Exchange exchange) {
+        Long waitMillis = exchange.findIntegerParameter("wait_ms", 0, DecisionFeedRequest.MAX_WAIT.toMillis());
+        DecisionFeedRequest request = DecisionFeedRequest.fromStart()
+                .withCursor(exchange.findParameter("cursor"))
+                .withMaxWait(Duration.ofMillis(waitMillis == null ? 0 : waitMillis))
+                .withVerdicts(parseVerdicts(exchange.findParameter("verdict")))
+                .withPartition(Objects.requireNonNullElse(exchange.findParameter("partition"), "0/1"))
+                .withConsumer(exchange.findParameter("consumer"));
+        return exchange.call(client -> client.readDecisionFeed(request, RequestJson.DEFAULT_DEADLINE))
+                .thenApply(page -> createReply(json -> DecisionJson.writePageFields(json, page), page.decisions()));
+    }
+
+    private static Reply createReply(Consumer<JsonGenerator> fieldWriter, List<Decision> decisions) {
+        return Reply.ofList(fieldWriter, "decisions", decisions, DecisionJson::writeDecision);
+    }
+
+    private static Set<Verdict> parseVerdicts(@Nullable String text) {
+        Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+        for (String name : text == null ? new String[0] : text.split(",", -1)) {
+            verdicts.add(Stream.of(Verdict.values())
+                    .filter(verdict -> ResultJson.formatVerdict(verdict).equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> ShuntException.invalidArgument("verdict=\"" + name + "\", expected clear, inspect or block")));
+        }
+        return verdicts;
+    }
+
+    private static String requireParcel(Exchange exchange) {
         String parcel = exchange.findParameter("parcel");
         if (parcel == null) {
             throw ShuntException.invalidArgument("parcel is required");
         }
-        String fromText = exchange.findParameter("from");
-        Instant from = fromText == null ? null : Rfc3339.parseTime(fromText);
-        if (fromText != null && from == null) {
-            throw ShuntException.invalidArgument("from=\"" + fromText + "\", expected an RFC 3339 time");
+        return parcel;
+    }
+
+    private static @Nullable Instant findStartTime(Exchange exchange) {
+        String text = exchange.findParameter("from");
+        Instant from = text == null ? null : Rfc3339.parseTime(text);
+        if (text != null && from == null) {
+            throw ShuntException.invalidArgument("from=\"" + text + "\", expected an RFC 3339 time");
         }
+        return from;
+    }
+
+    private static Duration getDeadline(Exchange exchange) {
         Long deadlineMillis = exchange.findIntegerParameter("deadline_ms", 1, Limits.MAX_DEADLINE.toMillis());
-        Duration deadline = deadlineMillis == null ? RequestJson.DEFAULT_DEADLINE : Duration.ofMillis(deadlineMillis);
-        return exchange.call(client -> client.findDecisions(parcel, from, deadline))
-                .thenApply(history -> Reply.ofList(
-                        json -> DecisionJson.writeCoverageFields(json, history),
-                        "decisions",
-                        history.decisions(),
-                        DecisionJson::writeDecision));
+        return deadlineMillis == null ? RequestJson.DEFAULT_DEADLINE : Duration.ofMillis(deadlineMillis);
     }
 }

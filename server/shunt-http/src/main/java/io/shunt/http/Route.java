@@ -1,5 +1,8 @@
 package io.shunt.http;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.List;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One operation of the API.
  *
+ * @param path can end with a parameter in braces, which takes the rest of a request's path
  * @param parameters the names of its query parameters; a request with a token and any other name is invalid
  * @param bodyRole the role without which its body is not read; the coordinator authorizes every request again
  */
@@ -23,6 +27,22 @@ record Route(
     @FunctionalInterface
     interface Handler {
         CompletableFuture<Reply> handle(Exchange exchange);
+    }
+
+    /** Returns whether {@link #path} ends with a parameter, and {@code requestPath} starts with what precedes that. */
+    boolean matchesTemplate(String requestPath) {
+        return path.endsWith("}") && requestPath.regionMatches(0, path, 0, path.indexOf('{'));
+    }
+
+    /** Returns {@code queryParameters} and the parameter of the path, if that has one. */
+    Map<String, List<String>> addPathParameter(String requestPath, Map<String, List<String>> queryParameters) {
+        if (!path.endsWith("}")) {
+            return queryParameters;
+        }
+        int start = path.indexOf('{');
+        Map<String, List<String>> allParameters = new HashMap<>(queryParameters);
+        allParameters.put(path.substring(start + 1, path.length() - 1), List.of(requestPath.substring(start)));
+        return allParameters;
     }
 
     static Route createGet(String path, Handler handler, String... parameters) {

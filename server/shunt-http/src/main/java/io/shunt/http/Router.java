@@ -1,5 +1,7 @@
 package io.shunt.http;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -74,7 +76,7 @@ final class Router {
     Decision routeRequest(HttpRequest request, long arrivalNanos) {
         try {
             QueryStringDecoder uri = decodeUri(request.uri());
-            Route route = routeByPath.get(uri.path());
+            Route route = findRoute(uri.path());
             if (route == null) {
                 return new Refused(Reply.ofError(404, "NOT_FOUND", "path=" + uri.path() + " is not a route"));
             }
@@ -105,7 +107,7 @@ final class Router {
                     new Exchange(
                             route,
                             client == null || traceParent == null ? client : client.withTraceParent(traceParent),
-                            uri.parameters(),
+                            route.addPathParameter(uri.path(), uri.parameters()),
                             request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
                             body,
                             bulkExecutor,
@@ -114,6 +116,13 @@ final class Router {
         } catch (ShuntException e) {
             return new Refused(Reply.ofFailure(e));
         }
+    }
+
+    private @Nullable Route findRoute(String path) {
+        Route route = routeByPath.get(path);
+        return route != null
+                ? route
+                : routeByPath.values().stream().filter(candidate -> candidate.matchesTemplate(path)).findFirst().orElse(null);
     }
 
     private static QueryStringDecoder decodeUri(String target) {

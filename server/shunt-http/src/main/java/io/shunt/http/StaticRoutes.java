@@ -33,7 +33,8 @@ final class StaticRoutes {
             "console/dom.js",
             "console/charts.js",
             "console/fleet.js",
-            "console/queries.js",
+            "console/parcels.js",
+"console/queries.js",
             "console/rules.js",
             "console/warnings.js");
 

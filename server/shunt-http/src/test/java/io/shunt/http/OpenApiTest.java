@@ -30,8 +30,7 @@ class OpenApiTest {
                                                         .asString()
                                                         .substring(1))
                                                 : parameter)
-                                        .filter(parameter ->
-                                                !parameter.get("in").asString().equals("header"))
+                                        .filter(parameter -> parameter.get("in").asString().equals("query"))
                                         .map(parameter -> parameter.get("name").asString())
                                         .toList()))));
         List<String> staticPaths =

@@ -1,5 +1,11 @@
 package io.shunt.node;
 
+import io.shunt.decisionlog.DecisionLog;
+import io.shunt.query.execution.result.DecisionRecorder;
+import io.shunt.decisionlog.history.HistoryService;
+import io.shunt.decisionlog.LocalDecisions;
+import io.shunt.decisionlog.spool.Spool;
+
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
@@ -160,7 +166,12 @@ public final class NodeAssembly implements Component {
                 clusterFile.config().policy(), clusterFile.config().tuning());
         long reuseCacheBytes =
                 Math.min((long) (clusterFile.config().reuseCacheMib() * (1 << 20)), resources.getMaxHeapBytes() / 8);
-        drainAction = add(new Coordinator(
+        Spool spool = resources.openDecisionSpool(context);
+        DecisionLog decisionLog = spool == null ? null : add(new DecisionLog(context, spool, writer, onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
+        boolean isFirstLoop = LoopIds.getLoopIndex(context.nodeId()) == 0;
+        admin.setDecisionSource(new LocalDecisions(context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
+        var history = add(new HistoryService(context, admin, writer, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+        Coordinator coordinator = add(new Coordinator(
                 context,
                 policy,
                 shared.heap(),
@@ -168,10 +179,8 @@ public final class NodeAssembly implements Component {
                 catalog,
                 deltas,
                 catalog,
-                writer,
-                admin,
-                observers,
-                resources.openDecisionRecorder(context)))::drain;
+                writer, history, observers, decisionLog == null ? DecisionRecorder.NONE : decisionLog));
+        drainAction = onIdle -> coordinator.drain(decisionLog == null ? onIdle : () -> decisionLog.drain(onIdle));
     }
 
     private void assembleIntake(MemberConfig member) throws IOException {

@@ -1,5 +1,8 @@
 package io.shunt.node;
 
+import io.shunt.coordinator.admin.DecisionSource;
+import io.shunt.decisionlog.spool.Spool;
+
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
@@ -61,7 +64,11 @@ public interface NodeResources {
         return List.of();
     }
 
-    default DecisionRecorder openDecisionRecorder(NodeContext context) {
-        return DecisionRecorder.NONE;
+    /** Returns the spool of a coordinator's event loop, or null if it records no verdicts. */
+    @Nullable Spool openDecisionSpool(NodeContext context) throws IOException;
+
+    /** Returns the searches of a coordinator's log from before release 0.4.0, or null if it has none. */
+    default @Nullable DecisionSource openLegacyDecisionLog(NodeContext context) throws IOException {
+        return null;
     }
 }

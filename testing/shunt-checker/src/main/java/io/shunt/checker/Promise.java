@@ -17,5 +17,7 @@ public enum Promise {
     /** Without a catalog majority, no query is answered and no change is acknowledged. */
     P7,
     /** A confirmed scan is in every later sweep that selects it. */
-    P8
+    P8,
+/** Every delivered verdict has a record, unless a machine or disk was lost and a gap covers it. */
+P9
 }

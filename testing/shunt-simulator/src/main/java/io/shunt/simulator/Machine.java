@@ -1,5 +1,8 @@
 package io.shunt.simulator;
 
+import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.decisionlog.spool.Spool;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.ReplicatedLog;
@@ -55,6 +58,9 @@ final class Machine {
     private final List<SlowRequest> slowRequests = new ArrayList<>();
     private MemoryDisk disk = new MemoryDisk();
     private WitnessStore witnessStore = new WitnessStore.InMemory();
+private MemorySpool.Files spoolFiles = new MemorySpool.Files();
+/** When the spool may have lost records, on the virtual clock. */
+private final List<Long> spoolLossNanos = new ArrayList<>();
     private FaultSettings settings = FaultSettings.NONE;
     private long retiredCpuNanos;
     private boolean paused;
@@ -88,7 +94,9 @@ final class Machine {
         return slowRequests;
     }
 
-    FaultSettings getSettings() {
+    List<Long> getSpoolLossNanos() { return spoolLossNanos; }
+
+FaultSettings getSettings() {
         return settings;
     }
 
@@ -186,6 +194,8 @@ final class Machine {
         }
         if (losesPower) {
             disk.losePower(random);
+spoolFiles.losePower();
+spoolLossNanos.add(environment.scheduler().nanoTime());
         }
         loops.clear();
     }
@@ -198,6 +208,8 @@ final class Machine {
     void replaceDisk(Fault.Disk state, int snapshotId) {
         if (state != Fault.Disk.KEEP) {
             witnessStore = new WitnessStore.InMemory();
+spoolFiles = new MemorySpool.Files();
+spoolLossNanos.add(environment.scheduler().nanoTime());
         }
         if (state != Fault.Disk.KEEP && node.role() == Role.CATALOG) {
             environment.consensus().replaceDisk(node.id(), state, snapshotId);
@@ -329,6 +341,11 @@ final class Machine {
                     throw new IllegalStateException(node.id() + " died before the sync");
                 }
             });
+        }
+
+        @Override
+        public Spool openDecisionSpool(NodeContext context) {
+            return new MemorySpool(spoolFiles, createExecutor("decision-spool"), LoopIds.getLoopIndex(context.nodeId()) == 0);
         }
 
         @Override

@@ -66,7 +66,7 @@ final class RecallDriver {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
         steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
-        return client.api().recall(request.ignoreScorerChange()).whenComplete((result, failure) -> {
+        return simulation.getFeed().observeCall("recall", client.api().recall(request.ignoreScorerChange()), result -> result).whenComplete((result, failure) -> {
             long endNanos = getTimeNanos();
             if (failure == null) {
                 newestVersion = result.ruleVersion();

@@ -1,5 +1,11 @@
 package io.shunt.cli.rules;
 
+import picocli.CommandLine;
+import io.shunt.cli.history.FollowCommand;
+import io.shunt.cli.history.ParcelCommand;
+
+import io.shunt.decisionlog.OfflineSearch;
+
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.Limits;
@@ -8,8 +14,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
-import io.shunt.decisionlog.DecisionLog;
-import io.shunt.decisionlog.DecisionSearch;
+
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
 import io.shunt.rules.MatchingVersion;
@@ -31,7 +36,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code shunt decisions}. */
-@Command(name = "decisions", description = "Finds a parcel's past verdicts in the decision log, and reproduces them.")
+@Command(name = "decisions", description = "Finds a parcel's past verdicts and reproduces them, or follows all verdicts.", subcommands = FollowCommand.class)
 public final class DecisionsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -39,14 +44,14 @@ public final class DecisionsCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
-    @Parameters(paramLabel = "PARCEL", description = "The exact value of the scan's parcel field.")
-    private String parcel;
+    @Parameters(paramLabel = "PARCEL", arity = "0..1", description = "The exact value of the scan's parcel field.")
+    private String parcel = "";
 
     @Option(
             names = "--log",
             paramLabel = "DIRECTORY",
             description =
-                    "Reads a coordinator's data or log directory, or a copy, instead of asking the cluster. Repeatable.")
+                    "Reads the data directory of a stopped coordinator or intake node, or a copy, instead of asking the cluster. Repeatable.")
     private List<Path> logDirectories = new ArrayList<>();
 
     @Option(
@@ -63,12 +68,15 @@ public final class DecisionsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (parcel.isEmpty()) {
+            throw new CommandLine.ParameterException(spec.commandLine(), "Missing required parameter: 'PARCEL'");
+        }
         DecisionHistory history = findHistory();
         PrintWriter errors = spec.commandLine().getErr();
         history.logs()
                 .forEach(log ->
                         errors.println(TextTable.escapeText("Searched " + log.coordinator() + " from " + log.from())));
-        history.gaps().forEach(gap -> errors.println("shunt: warning: " + TextTable.escapeText(describeGap(gap))));
+        history.gaps().forEach(gap -> ParcelCommand.printGap(spec, gap));
         errors.flush();
         if (history.decisions().isEmpty()) {
             throw new IllegalArgumentException("the decision log has no record of parcel="
@@ -84,27 +92,10 @@ public final class DecisionsCommand implements Callable<Integer> {
     private DecisionHistory findHistory() throws IOException {
         Instant fromTime = from == null ? null : TimeOptions.parseTime("--from", from, Instant.now());
         if (!logDirectories.isEmpty()) {
-            return DecisionSearch.findByParcel(
-                    logDirectories.stream()
-                            .map(path -> Files.isDirectory(path.resolve(DecisionLog.DIRECTORY_NAME))
-                                    ? path.resolve(DecisionLog.DIRECTORY_NAME)
-                                    : path)
-                            .toList(),
-                    parcel,
-                    fromTime);
-        }
+            return OfflineSearch.findByParcel(logDirectories, parcel, fromTime); }
         try (ShuntClient client = connection.createClient()) {
             return client.findDecisions(parcel, fromTime, Limits.MAX_DEADLINE).join();
         }
-    }
-
-    private static String describeGap(DecisionHistory.Gap gap) {
-        return "%s was not searched%s%s: %s"
-                .formatted(
-                        gap.coordinator(),
-                        gap.from() == null ? "" : " from " + gap.from(),
-                        gap.to() == null ? "" : " up to " + gap.to(),
-                        gap.reason());
     }
 
     private void printDecision(Decision decision) {

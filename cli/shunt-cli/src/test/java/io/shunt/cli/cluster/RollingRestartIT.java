@@ -1,5 +1,7 @@
 package io.shunt.cli.cluster;
 
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scan;
@@ -161,11 +163,9 @@ class RollingRestartIT {
 
         assertThat(answeredParcels).isNotEmpty();
         CLUSTER.getProcesses().stop(coordinatorIds);
-        for (String nodeId : coordinatorIds) {
-            answeredParcels.removeAll(readLoggedParcels(nodeId));
-        }
         CLUSTER.start(coordinatorIds.toArray(String[]::new));
-        assertThat(answeredParcels).as("answered parcels without a record").isEmpty();
+TestCluster.waitUntilAsserted(() -> assertThat(readLoggedParcels()).as("parcels with a record").containsAll(answeredParcels));
+        
     }
 
     private void assertStoppedCleanly(String nodeId) throws IOException {
@@ -180,18 +180,12 @@ class RollingRestartIT {
                 .substring(previousLogLengthByNode.getOrDefault(nodeId, 0));
     }
 
-    private static Set<String> readLoggedParcels(String nodeId) throws IOException {
-        Set<String> parcels = new HashSet<>();
-        Path logDirectory = CLUSTER.getDirectory().getDataDirectory(nodeId).resolve(DecisionLog.DIRECTORY_NAME);
-        try (Stream<Path> files = Files.list(logDirectory)) {
-            for (Path file : files.toList()) {
-                Pattern.compile("stopping-\\d+")
-                        .matcher(Files.readString(file))
-                        .results()
-                        .forEach(match -> parcels.add(match.group()));
-            }
-        }
-        return parcels;
+    private static Set<String> readLoggedParcels() {
+        return Pattern.compile("stopping-\\d+")
+                .matcher(CLUSTER.run("decisions", "follow", "--until-now").output())
+                .results()
+                .map(match -> match.group())
+                .collect(Collectors.toSet());
     }
 
     private static String awaitLeaderId() {

@@ -1,5 +1,7 @@
 package io.shunt.cli.query;
 
+import org.junit.jupiter.api.io.TempDir;
+
 import static io.shunt.cli.query.ApiCaller.JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -237,6 +239,38 @@ class HttpContractIT {
         JsonNode monitor = api.post("/v1/tokens/create", "{\"name\": \"viewer\", \"roles\": [\"monitor\"]}")
                 .assertSuccess();
         api.withToken(monitor.get("token").asString()).get(path).assertError(403, "PERMISSION_DENIED");
+    }
+
+    @Test
+    void looksUpAParcelAndFollowsItsVerdicts(@TempDir Path directory) throws IOException {
+        String scan = formatScan(54, "fed/ä", ", \"hs_code\": \"050710\"");
+        String queryId = screen(scan).assertSuccess().get("query_id").asString();
+
+        JsonNode history = api.get("/v1/parcels/parcel-fed%2F%C3%A4").assertSuccess();
+
+        assertThat(listValues(history, "scans", "parcel")).containsExactly("parcel-fed/ä");
+        assertThat(listValues(history, "decisions", "query_id")).containsExactly(queryId);
+        assertThat(history.get("gaps")).isEmpty();
+        assertThat(JSON.readTree(CLUSTER.run("parcel", "parcel-fed/ä").output())).isEqualTo(history);
+        String decisionId = history.at("/decisions/0/decision_id").asString();
+        List<String> decisionIds = new ArrayList<>();
+        String cursor = "";
+        for (int pageCount = 0; pageCount < 100 && !decisionIds.contains(decisionId); pageCount++) {
+            JsonNode page = (pageCount % 2 == 0 ? api : otherApi)
+                    .get("/v1/decisions/feed?verdict=block&wait_ms=1000&consumer=test&cursor=" + cursor)
+                    .assertSuccess();
+            assertThat(listValues(page, "decisions", "verdict")).isSubsetOf("block");
+            decisionIds.addAll(listValues(page, "decisions", "decision_id"));
+            cursor = page.get("cursor").asString();
+        }
+        assertThat(decisionIds).contains(decisionId);
+        for (String query : List.of("cursor=" + cursor.substring(1), "verdict=blocked", "partition=2/2", "wait_ms=30001", "consumer=%22")) {
+            api.get("/v1/decisions/feed?" + query).assertError(400, "INVALID_ARGUMENT");
+        }
+        String cursorFile = directory.resolve("cursor").toString();
+        String[] follow = {"decisions", "follow", "--until-now", "--verdict", "block", "--cursor-file", cursorFile};
+        assertThat(CLUSTER.run(follow).output()).contains(decisionId);
+        assertThat(CLUSTER.run(follow).output()).doesNotContain(decisionId);
     }
 
     @Test

@@ -80,13 +80,11 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         this.reporter = new StatusReporter(context, unreadyReason, this::extendReport);
         this.collector = new ReportCollector(context, this::collectOwnReport);
         this.decisionCollector = new DecisionCollector(context.loop(), collector);
-        this.decisionSource = _ -> DecisionCodec.createEmptyReport(nodeId, "the decision log is turned off")
-                .setFinished(true)
-                .build();
+        this.decisionSource = _ -> DecisionCodec.createEmptyReport(nodeId, "the decision log is turned off").setFinished(true).build();
         loopAdmins.add(context.loop(), this);
     }
 
-    /** Only the source of the first event loop is searched. */
+    /** The reports of all event loops are merged, so only the first loop's source may say that a search has finished. */
     public void setDecisionSource(DecisionSource decisionSource) {
         this.decisionSource = decisionSource;
     }
@@ -101,7 +99,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     private void extendReport(AdminRequest request, NodeReport.Builder report) {
         if (!request.hasDecisions()) {
             recorder.extendReport(request, report);
-        } else if (context.nodeId().equals(nodeId)) {
+        } else {
             report.setDecisions(decisionSource.pollSearch(request.getDecisions()));
         }
     }
@@ -215,7 +213,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case READINESS, KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
+            case READINESS, FEED, KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }
 

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and filters stored records. */
 public final class DecisionBatches {
-    private DecisionBatches() {}
+    /** The score of a scorer that did not run. */
+public static final int ABSENT_SCORE = Integer.MIN_VALUE;
+
+private DecisionBatches() {}
 
     public static DecisionBatch parse(ByteString batch) {
         try {
@@ -25,17 +28,6 @@ public final class DecisionBatches {
         } catch (InvalidProtocolBufferException e) {
             throw new ShuntException(ErrorCode.INTERNAL, "malformed decision batch: " + e.getMessage());
         }
-    }
-
-    public static DecisionGap encodeGap(@Nullable Instant from, @Nullable Instant to, String reason) {
-        DecisionGap.Builder gap = DecisionGap.newBuilder().setReason(reason);
-        if (from != null) {
-            gap.setFrom(ScanCodec.encodeTime(from));
-        }
-        if (to != null) {
-            gap.setTo(ScanCodec.encodeTime(to));
-        }
-        return gap.build();
     }
 
     /** Returns an encoded batch with only {@code gap}. */

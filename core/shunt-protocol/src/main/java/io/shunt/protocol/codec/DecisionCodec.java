@@ -1,5 +1,24 @@
 package io.shunt.protocol.codec;
 
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.api.DecisionPage;
+import io.shunt.protocol.wire.FeedFilter;
+import io.shunt.protocol.wire.FeedRequest;
+import io.shunt.protocol.wire.FeedResponse;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Objects;
+import io.shunt.api.ParcelHistory;
+import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.protocol.wire.RowDecision;
+import io.shunt.api.Scan;
+import java.util.Set;
+
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher;
@@ -13,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the findings of decision log searches to and from their wire form. */
+/** Converts past decisions to and from their wire form. */
 public final class DecisionCodec {
     private DecisionCodec() {}
 
@@ -36,8 +55,8 @@ public final class DecisionCodec {
         return entry.build();
     }
 
-    public static DecisionReport.Gap encodeGap(@Nullable Instant from, @Nullable Instant to, String reason) {
-        DecisionReport.Gap.Builder gap = DecisionReport.Gap.newBuilder().setReason(reason);
+    public static DecisionGap encodeGap(@Nullable Instant from, @Nullable Instant to, String reason) {
+        DecisionGap.Builder gap = DecisionGap.newBuilder().setReason(reason);
         if (from != null) {
             gap.setFrom(ScanCodec.encodeTime(from));
         }
@@ -52,7 +71,8 @@ public final class DecisionCodec {
         return DecisionReport.newBuilder().setCoordinator(coordinator).addGaps(encodeGap(null, null, reason));
     }
 
-    public static DecisionHistory mergeReports(List<DecisionReport> reports) {
+    /** Keeps the earliest copy of each record, and omits what precedes {@code from} unless that is null. */
+public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullable Instant from) {
         List<Decision> decisions = new ArrayList<>();
         List<DecisionHistory.Log> logs = new ArrayList<>();
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
@@ -62,16 +82,102 @@ public final class DecisionCodec {
             if (report.hasFrom()) {
                 logs.add(new DecisionHistory.Log(coordinator, ScanCodec.decodeTime(report.getFrom())));
             }
-            for (DecisionReport.Gap gap : report.getGapsList()) {
-                gaps.add(new DecisionHistory.Gap(
-                        coordinator,
-                        gap.hasFrom() ? ScanCodec.decodeTime(gap.getFrom()) : null,
-                        gap.hasTo() ? ScanCodec.decodeTime(gap.getTo()) : null,
-                        gap.getReason()));
-            }
+            report.getGapsList().forEach(gap -> gaps.add(decodeGap(coordinator, gap)));
+            report.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
         }
         decisions.sort(Comparator.comparing(Decision::at));
-        return new DecisionHistory(List.copyOf(decisions), List.copyOf(logs), List.copyOf(gaps));
+        if (from != null) {
+            decisions.removeIf(decision -> decision.at().isBefore(from));
+            gaps.removeIf(gap -> gap.to() != null && gap.to().isBefore(from));
+        }
+        Set<String> decisionIds = new HashSet<>();
+        decisions.removeIf(decision -> !decisionIds.add(decision.decisionId()));
+        return new DecisionHistory(List.copyOf(decisions), List.copyOf(logs), gaps.stream().distinct().toList());
+    }
+
+    public static ParcelHistory decodeParcel(List<DecisionReport> reports, @Nullable Instant from) { DecisionHistory history = mergeReports(reports, from);
+        List<Scan> scans = reports.stream()
+                .flatMap(report -> report.getScansList().stream())
+                .distinct()
+                .map(ScanCodec::decode)
+                .sorted(Comparator.comparing(Scan::scannedAt))
+                .toList();
+        return new ParcelHistory(scans, history.decisions(), history.gaps());
+    }
+
+    public static FeedRequest encodeFeedRequest(DecisionFeedRequest request) {
+        return FeedRequest.newBuilder()
+                .setCursor(Objects.requireNonNullElse(request.cursor(), ""))
+                .setConsumer(Objects.requireNonNullElse(request.consumer(), ""))
+                .setWaitMillis((int) request.maxWait().toMillis())
+                .setFilter(FeedFilter.newBuilder()
+                        .addAllVerdicts(request.verdicts().stream().sorted().map(Verdict::name).toList())
+                        .setPartitionIndex(request.partitionIndex())
+                        .setPartitionCount(request.partitionCount()))
+                .build();
+    }
+
+    public static DecisionPage decodePage(FeedResponse response) {
+        List<Decision> decisions = new ArrayList<>();
+        List<DecisionHistory.Gap> gaps = new ArrayList<>();
+        response.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
+        return new DecisionPage(
+                List.copyOf(decisions), List.copyOf(gaps), response.getCursor(), Instant.EPOCH.plusNanos(response.getPositionNanos()));
+    }
+
+    private static DecisionHistory.Gap decodeGap(String source, DecisionGap gap) {
+        return new DecisionHistory.Gap(
+                source,
+                gap.hasFrom() ? ScanCodec.decodeTime(gap.getFrom()) : null,
+                gap.hasTo() ? ScanCodec.decodeTime(gap.getTo()) : null,
+                gap.getReason());
+    }
+
+    private static void decodeBatch(ByteString bytes, List<Decision> decisions, List<DecisionHistory.Gap> gaps) {
+        DecisionBatch batch = DecisionBatches.parse(bytes);
+        batch.getGapsList().forEach(gap -> gaps.add(decodeGap(batch.getCoordinator(), gap)));
+        var parser = new ScanParser();
+        for (QueryDecisions query : batch.getQueriesList()) {
+            String type = query.getType().name().toLowerCase(Locale.ROOT);
+            String queryId = HexFormat.of().toHexDigits(query.getQueryId());
+            String scorerDigest = HexFormat.of().toHexDigits(query.getScorerDigest());
+            for (RowDecision row : query.getRowsList()) {
+                decisions.add(new Decision(
+                        computeDecisionId(query, row),
+                        batch.getCoordinator(),
+                        type,
+                        Instant.ofEpochMilli(query.getAtMillis()),
+                        queryId,
+                        query.getRuleVersion(),
+                        query.getMatchingVersion(),
+                        new RuleMatcher.Match(DecisionBatches.getVerdict(row), List.copyOf(row.getRuleIdsList())),
+                        decodeScores(query, row),
+                        scorerDigest,
+                        parser.decode(row.getScan())));
+            }
+        }
+    }
+
+    private static Map<String, Integer> decodeScores(QueryDecisions query, RowDecision row) {
+        Map<String, Integer> scores = new LinkedHashMap<>();
+        for (int index = 0; index < row.getScoresCount(); index++) {
+            if (row.getScores(index) != DecisionBatches.ABSENT_SCORE) {
+                scores.put(query.getScorerNames(index), row.getScores(index));
+            }
+        }
+        return scores;
+    }
+
+    /** Hashes what every attempt of a query with this outcome has in common. Archives rely on the ids, so this never changes. */
+    private static String computeDecisionId(QueryDecisions query, RowDecision row) {
+        ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES + 2 + row.getScan().size())
+                .putLong(query.getQueryId())
+                .putLong(query.getRuleVersion())
+                .putLong(query.getScorerDigest())
+                .put((byte) query.getTypeValue())
+                .put((byte) (row.getBlocked() ? 2 : Math.min(1, row.getRuleIdsCount())));
+        row.getScan().copyTo(content);
+        return ScanCodec.computeKey(content.array(), content.capacity()).toString();
     }
 
     private static Decision decode(String coordinator, DecisionReport.Entry entry) {

@@ -27,7 +27,10 @@ final class ParcelRead implements HistoryReader.Read {
     /** A lookup continues by time, so the findings of one time are kept together up to this size. */
     private static final int MAX_SINGLE_TIME_BYTES = 8 << 20;
 
-    private final int groupId;
+    /** Selects the rows of every group. */
+static final int ANY_GROUP_ID = -1;
+
+private final int groupId;
     private final ParcelQuery query;
     private final int parcelHash;
     private final long retainedFromNanos;
@@ -71,9 +74,9 @@ final class ParcelRead implements HistoryReader.Read {
         hasHash |= hash == parcelHash || hash == DecisionRows.GAP_HASH;
     }
 
-    private void addRow(byte[] rows, int offset) {
+    void addRow(byte[] rows, int offset) {
         long epochNanos = Rows.getEpochNanos(rows, offset);
-        if (Rows.getGroupId(rows, offset) != groupId || epochNanos < retainedFromNanos) {
+        if ((Rows.getGroupId(rows, offset) != groupId && groupId != ANY_GROUP_ID) || epochNanos < retainedFromNanos) {
             return;
         }
         hasHash = false;

@@ -44,7 +44,7 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     private static final Logger LOG = LoggerFactory.getLogger(ScanStore.class);
     private static final long MAINTENANCE_INTERVAL_NANOS = SECONDS.toNanos(1);
-    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+    static final int MAX_SEGMENT_BYTES = 32 << 20;
     private static final int SEGMENTS_PER_RETENTION = 16;
 
     public interface Listener {

@@ -4,6 +4,7 @@ import {fetchJson, hasToken, reportErrors, showSignOutReason, signIn, signOut} f
 import {renderCharts, renderSummary} from './charts.js';
 import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
+import './parcels.js';
 import {renderQueries} from './queries.js';
 import {loadRules, retryFailedLoads} from './rules.js';
 import {markStale, renderWarnings} from './warnings.js';
@@ -11,10 +12,14 @@ import {markStale, renderWarnings} from './warnings.js';
 const POLL_INTERVAL_MILLIS = 1000;
 
 let isOverviewDenied = false;
+let areRulesDenied = false;
 
 function getViewName() {
   if (!hasToken()) {
     return 'sign-in';
+  }
+  if (location.hash === '#parcels' || areRulesDenied) {
+    return 'parcels';
   }
   return isOverviewDenied || location.hash === '#rules' ? 'rules' : 'overview';
 }
@@ -32,14 +37,15 @@ async function loadOverview() {
   }
 }
 
-async function loadRulesOrSignOut() {
+async function loadRulesIfPermitted() {
   try {
     await loadRules();
   } catch (error) {
-    if (error.code === 'PERMISSION_DENIED' && isOverviewDenied) {
-      signOut('This token has no role that the console needs.');
+    if (error.code !== 'PERMISSION_DENIED' || !isOverviewDenied) {
+      throw error;
     }
-    throw error;
+    areRulesDenied = true;
+    showView();
   }
 }
 
@@ -54,20 +60,20 @@ async function renderOverview(status, traces) {
 
 function showView() {
   const viewName = getViewName();
-  for (const name of ['sign-in', 'overview', 'rules']) {
+  for (const name of ['sign-in', 'overview', 'rules', 'parcels']) {
     getElement(name).hidden = name !== viewName;
   }
   getElement('navigation').hidden = getElement('sign-out').hidden = !hasToken();
   getElement('source').hidden = viewName !== 'overview';
   for (const link of getElement('navigation').children) {
     link.setAttribute('aria-current', link.hash === `#${viewName}`);
-    link.hidden = isOverviewDenied && link.hash === '#overview';
+    link.hidden = (isOverviewDenied && link.hash === '#overview') || (areRulesDenied && link.hash === '#rules');
   }
   if (document.activeElement.offsetParent === null) {
     document.querySelector(hasToken() ? 'nav [aria-current="true"]' : '#token').focus();
   }
-  if (hasToken()) {
-    reportErrors(viewName === 'rules' ? loadRulesOrSignOut : loadOverview);
+  if (hasToken() && viewName !== 'parcels') {
+    reportErrors(viewName === 'rules' ? loadRulesIfPermitted : loadOverview);
   }
 }
 

@@ -190,7 +190,7 @@ final class NodeServer implements MonitorServer.Source, AutoCloseable {
                 "Closing the sockets",
                 loops,
                 (loop, onClosed) -> loop.getNetwork().closeSockets(onClosed));
-        awaitCallbacks("Closing the decision log", loops.subList(0, 1), ServerLoop::closeDecisionLog);
+        awaitCallbacks("Closing the decision log", loops, ServerLoop::closeDecisionLog);
         monitorServer.close();
         loops.reversed().forEach(ServerLoop::close);
     }

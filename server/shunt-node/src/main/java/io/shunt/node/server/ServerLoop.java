@@ -1,5 +1,7 @@
 package io.shunt.node.server;
 
+import io.shunt.decisionlog.DecisionLog;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogClient;
@@ -70,10 +72,7 @@ final class ServerLoop implements AutoCloseable {
         return EventLoops.call(loop, () -> {
             Optional<Backend> backend =
                     assembly.findComponent(Coordinator.class).map(this::addHttpBackend);
-            if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
-                assembly.findComponent(CoordinatorAdmin.class)
-                        .ifPresent(admin -> resources.serveDecisions(context, admin));
-            }
+            
             network.addComponent(assembly);
             assembly.start();
             assembly.findComponent(CatalogReplica.class).ifPresent(resources::serveRecoveryRequests);
@@ -132,9 +131,9 @@ final class ServerLoop implements AutoCloseable {
         loop.execute(() -> assembly.drain(onIdle));
     }
 
-    /** Completes the decision log of all the node's loops. */
+    /** Completes a coordinator's decision log after its last query. */
     void closeDecisionLog(Runnable onClosed) {
-        loop.execute(() -> resources.closeDecisionLog(onClosed));
+        loop.execute(() -> assembly.findComponent(DecisionLog.class).ifPresentOrElse(log -> log.close(onClosed), onClosed));
     }
 
     @Override

@@ -1,5 +1,12 @@
 package io.shunt.node.server;
 
+import io.shunt.coordinator.admin.DecisionSource;
+import java.nio.file.Files;
+import io.shunt.decisionlog.legacy.LogFiles;
+import io.shunt.decisionlog.legacy.SearchScheduler;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.decisionlog.spool.SpoolDirectory;
+
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogReplica;
@@ -7,9 +14,7 @@ import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
-import io.shunt.decisionlog.DecisionLog;
-import io.shunt.decisionlog.LogMarker;
-import io.shunt.decisionlog.SearchScheduler;
+
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
@@ -37,16 +42,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
 final class ServerResources extends ThreadResources {
-    private static final int RECORD_BUFFER_MIB_PER_LOOP = 16;
-    private static final int MAX_RECORD_BUFFER_MIB = 128;
+    
 
     private final ClusterFile clusterFile;
     private final ClusterConfig config;
     private final NodeOptions options;
     private final @Nullable FaultInjector faults;
     private final @Nullable ServerResources first;
-    private @Nullable DecisionLog decisionLog;
-    private @Nullable BackgroundThread decisionLogThread;
+    private @Nullable SpoolDirectory spoolDirectory;
 
     /** {@code first} belongs to the node's first event loop, and is null for that one. */
     ServerResources(
@@ -104,7 +107,7 @@ final class ServerResources extends ThreadResources {
         Path directory = options.dataDirectory();
         return WitnessFile.open(
                 directory.resolve("witness"),
-                List.of(directory.resolve("scans"), directory.resolve(DecisionLog.DIRECTORY_NAME)));
+                List.of(directory.resolve("scans"), directory.resolve(LogFiles.DIRECTORY_NAME), directory.resolve(SpoolDirectory.NAME)));
     }
 
     @Override
@@ -123,53 +126,32 @@ final class ServerResources extends ThreadResources {
     }
 
     @Override
-    public DecisionRecorder openDecisionRecorder(NodeContext context) {
+    public @Nullable Spool openDecisionSpool(NodeContext context) throws IOException {
         if (config.decisionLogMib() == 0) {
-            LogMarker.UNLOGGED.create(options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME));
-            return DecisionRecorder.NONE;
+            SpoolDirectory.markUnrecordedRun(options.dataDirectory());
+            return null;
         }
-        decisionLog = openDecisionLog(context);
-        return decisionLog;
+        spoolDirectory = first != null
+                ? requireNonNull(first.spoolDirectory)
+                : new SpoolDirectory(
+                        options.dataDirectory(),
+                        (long) config.decisionLogMib() << 20,
+                        /* isUpgrade= */ Files.isDirectory(getLegacyLogDirectory()),
+                        loop.wallTimeMillis());
+        return spoolDirectory.openSpool(loop, createExecutor("decision-spool"));
     }
 
-    private DecisionLog openDecisionLog(NodeContext context) {
-        if (first != null) {
-            return new DecisionLog(
-                    requireNonNull(first.decisionLog),
-                    context.loop(),
-                    requireNonNull(first.decisionLogThread).shareWith(loop));
-        }
-        int bufferMib = Math.min(
-                MAX_RECORD_BUFFER_MIB,
-                RECORD_BUFFER_MIB_PER_LOOP * config.getMember(options.nodeId()).countLoops());
-        decisionLogThread = register(new BackgroundThread("decision-log", loop));
-        return new DecisionLog(
-                context,
-                decisionLogThread,
-                options.dataDirectory().resolve(DecisionLog.DIRECTORY_NAME),
-                (long) config.decisionLogMib() << 20,
-                (long) Math.min(config.decisionLogMib(), bufferMib) << 20);
+    @Override
+    public @Nullable DecisionSource openLegacyDecisionLog(NodeContext context) throws IOException {
+        Double cores = config.getMember(context.nodeId()).cores();
+        return Files.isDirectory(getLegacyLogDirectory())
+                ? new SearchScheduler(
+                        context, createExecutor("decision-search"), getLegacyLogDirectory(), cores == null ? getProcessorCount() : cores)
+                : null;
     }
 
-    /** Lets {@code admin} search the decision log, if there is one. */
-    void serveDecisions(NodeContext context, CoordinatorAdmin admin) {
-        if (decisionLog != null) {
-            Double cores = config.getMember(context.nodeId()).cores();
-            admin.setDecisionSource(new SearchScheduler(
-                    context,
-                    createExecutor("decision-search"),
-                    decisionLog,
-                    cores == null ? getProcessorCount() : cores));
-        }
-    }
-
-    /** Completes a coordinator's decision log after its last query. Only the event loop calls it. */
-    void closeDecisionLog(Runnable onClosed) {
-        if (decisionLog == null) {
-            onClosed.run();
-        } else {
-            decisionLog.close(onClosed);
-        }
+    private Path getLegacyLogDirectory() {
+        return options.dataDirectory().resolve(LogFiles.DIRECTORY_NAME);
     }
 
     void serveRecoveryRequests(CatalogReplica replica) {

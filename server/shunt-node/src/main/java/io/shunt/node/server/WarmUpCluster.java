@@ -1,5 +1,9 @@
 package io.shunt.node.server;
 
+import io.shunt.decisionlog.spool.FileSpool;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.decisionlog.spool.SpoolDirectory;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -57,6 +61,7 @@ public final class WarmUpCluster implements AutoCloseable {
     private final TransportFaults faults = new TransportFaults();
     private final Map<String, NettyNetwork> networkByNodeId = new HashMap<>();
     private final List<NodeAssembly> nodes = new ArrayList<>();
+private final List<FileSpool> spools = new ArrayList<>();
     private final NodeRole role;
     private final boolean enablesFaults;
 
@@ -152,7 +157,8 @@ public final class WarmUpCluster implements AutoCloseable {
     public void close() throws IOException {
         resources.close();
         loop.close();
-        DirectoryTrees.delete(directory);
+        spools.forEach(FileSpool::unmapFiles);
+DirectoryTrees.delete(directory);
     }
 
     private final class Resources extends ThreadResources {
@@ -163,11 +169,11 @@ public final class WarmUpCluster implements AutoCloseable {
         }
 
         @Override
-        public DecisionRecorder openDecisionRecorder(NodeContext context) {
-            var log = new DecisionLog(
-                    context, createExecutor("decision-log"), directory.resolve(context.nodeId()), 16 << 20, 4 << 20);
-            var _ = this.<AutoCloseable>register(log::unmapBuffer);
-            return log;
+        public Spool openDecisionSpool(NodeContext context) throws IOException {
+            FileSpool spool = new SpoolDirectory(directory.resolve(context.nodeId()), 4 << 20, /* isUpgrade= */ false, 0)
+                    .openSpool(loop, createExecutor("decision-spool"));
+            spools.add(spool);
+            return spool;
         }
 
         @Override

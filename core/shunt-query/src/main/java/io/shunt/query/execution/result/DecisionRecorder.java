@@ -30,11 +30,10 @@ public interface DecisionRecorder {
         return false;
     }
 
-    /** Returns whether the disk fails and the buffer is used up, so that results fail. */
+    /** Returns whether no space for records is left, so that results fail. */
     default boolean isExhausted() {
         return false;
     }
 
-    /** Reports a pin without a rule version, which shows that the cluster has sent no verdict yet. */
-    default void onEmptyCatalog() {}
+    
 }

@@ -1,0 +1,164 @@
+package io.shunt.cli.history;
+
+import java.io.ByteArrayOutputStream;
+import io.shunt.json.DecisionJson;
+import io.shunt.api.DecisionPage;
+import java.util.zip.Deflater;
+import io.shunt.protocol.file.DurableFiles;
+import java.time.Duration;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.zip.GZIPOutputStream;
+import java.io.IOException;
+import tools.jackson.core.JsonGenerator;
+import io.shunt.json.JsonOutput;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Writes the feed to numbered gzip files, with a gzip member for each page. The state file has the cursor and the length of the open
+ * file, so a restart cuts off what a crash left after that, and repeats no page.
+ */
+final class ArchiveSink implements FeedSink {
+    private static final String OPEN_SUFFIX = ".open";
+    private static final Pattern STATE = Pattern.compile("(?<number>\\d{1,10}) (?<bytes>\\d{1,18}) (?<cursor>\\S*)\n");
+
+    private final Path directory;
+    private final long maxFileBytes;
+    private final Duration maxFileAge;
+    private final FileChannel lockFile;
+    private long fileNumber = 1;
+    private long fileBytes;
+    private long fileStartNanos;
+    private String cursor = "";
+
+    ArchiveSink(Path directory, long maxFileBytes, Duration maxFileAge) throws IOException {
+        this.directory = directory;
+        this.maxFileBytes = maxFileBytes;
+        this.maxFileAge = maxFileAge;
+        DurableFiles.createDirectories(directory);
+        lockFile = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("another consumer is writing to output_directory=" + directory);
+            }
+            restoreState();
+        } catch (IOException e) {
+            lockFile.close();
+            throw e;
+        }
+    }
+
+    private void restoreState() throws IOException {
+        if (Files.exists(getStateFile())) {
+            Matcher state = STATE.matcher(Files.readString(getStateFile()));
+            if (!state.matches()) {
+                throw new IOException("file=" + getStateFile() + " is damaged");
+            }
+            fileNumber = Long.parseLong(state.group("number"));
+            fileBytes = Long.parseLong(state.group("bytes"));
+            cursor = state.group("cursor");
+        }
+        // A rotation saves the next number before it renames the file.
+        publishFile(fileNumber - 1);
+        if (Files.exists(getFile(fileNumber, ""))) {
+            throw new IOException("file=%s exists, but file=%s does not account for it".formatted(getFile(fileNumber, ""), getStateFile()));
+        }
+        Path openFile = getFile(fileNumber, OPEN_SUFFIX);
+        if (fileBytes == 0) {
+            Files.deleteIfExists(openFile);
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(openFile, StandardOpenOption.WRITE)) {
+            if (channel.size() < fileBytes) {
+                throw new IOException("file=%s has size_bytes=%d, expected at least %d".formatted(openFile, channel.size(), fileBytes));
+            }
+            channel.truncate(fileBytes).force(true);
+        }
+        rotateFile();
+    }
+
+    @Override
+    public @Nullable String findCursor() {
+        return cursor.isEmpty() ? null : cursor;
+    }
+
+    @Override
+    public void writePage(DecisionPage page) throws IOException {
+        if (!page.decisions().isEmpty() || !page.gaps().isEmpty()) {
+            appendMember(compressPage(page));
+        }
+        cursor = page.cursor();
+        saveState();
+        if (fileBytes >= maxFileBytes || System.nanoTime() - fileStartNanos >= maxFileAge.toNanos()) {
+            rotateFile();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    /** Gives the open file its final name, if it has a page. */
+    @Override
+    public void finish() throws IOException {
+        rotateFile();
+    }
+
+    private static byte[] compressPage(DecisionPage page) throws IOException {
+        var member = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(member, 64 << 10) {
+                    {
+                        def.setLevel(Deflater.BEST_SPEED);
+                    }
+                };
+                JsonGenerator json = JsonOutput.createGenerator(output)) {
+            DecisionJson.writeLines(json, page);
+        }
+        return member.toByteArray();
+    }
+
+    private void appendMember(byte[] member) throws IOException {
+        Path file = getFile(fileNumber, OPEN_SUFFIX);
+        if (fileBytes == 0) {
+            fileStartNanos = System.nanoTime();
+            Files.createFile(file);
+            DurableFiles.sync(directory);
+        }
+        Files.write(file, member, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+        fileBytes += member.length;
+    }
+
+    private void rotateFile() throws IOException {
+        if (fileBytes > 0) {
+            fileNumber++;
+            fileBytes = 0;
+            saveState();
+            publishFile(fileNumber - 1);
+        }
+    }
+
+    private void publishFile(long number) throws IOException {
+        if (Files.exists(getFile(number, OPEN_SUFFIX))) {
+            Files.move(getFile(number, OPEN_SUFFIX), getFile(number, ""));
+            DurableFiles.sync(directory);
+        }
+    }
+
+    private void saveState() throws IOException {
+        DurableFiles.replace(getStateFile(), fileNumber + " " + fileBytes + " " + cursor + "\n");
+    }
+
+    private Path getStateFile() {
+        return directory.resolve("state");
+    }
+
+    private Path getFile(long number, String suffix) {
+        return directory.resolve(String.format(Locale.ROOT, "decisions-%010d.jsonl.gz%s", number, suffix));
+    }
+}

@@ -1,0 +1,69 @@
+package io.shunt.cli.history;
+
+import java.util.concurrent.Callable;
+import io.shunt.cli.ConnectionOptions;
+import io.shunt.api.DecisionHistory;
+import io.shunt.json.DecisionJson;
+import java.io.IOException;
+import java.time.Instant;
+import io.shunt.json.JsonOutput;
+import io.shunt.api.Limits;
+import org.jspecify.annotations.Nullable;
+import io.shunt.api.ParcelHistory;
+import io.shunt.client.ShuntClient;
+import io.shunt.cli.TextTable;
+import io.shunt.cli.TimeOptions;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
+
+/** {@code shunt parcel}. */
+@Command(name = "parcel", description = "Prints a parcel's retained scans and verdicts as JSON, with what could not be searched.")
+public final class ParcelCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Parameters(paramLabel = "PARCEL", description = "The exact value of the scan's parcel field.")
+    private String parcel;
+
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            description = "Omits earlier scans and decisions: an RFC 3339 time, or an age such as 90s, 5m or 1h.")
+    private @Nullable String from;
+
+    @Override
+    public Integer call() throws IOException {
+        Instant fromTime = from == null ? null : TimeOptions.parseTime("--from", from, Instant.now());
+        ParcelHistory history;
+        try (ShuntClient client = connection.createClient()) {
+            history = client.findParcel(parcel, fromTime, Limits.MAX_DEADLINE).join();
+        }
+        spec.commandLine().getOut().println(JsonOutput.format(json -> {
+            json.writeStartObject();
+            DecisionJson.writeScansAndGaps(json, history);
+            JsonOutput.writeArray(json, "decisions", history.decisions(), DecisionJson::writeDecision);
+            json.writeEndObject();
+        }));
+        history.gaps().forEach(gap -> printGap(spec, gap));
+        return 0;
+    }
+
+    /** Warns of {@code gap} on standard error. */
+    public static void printGap(CommandSpec spec, DecisionHistory.Gap gap) {
+        String description = "%s was not searched%s%s: %s"
+                .formatted(
+                        gap.coordinator(),
+                        gap.from() == null ? "" : " from " + gap.from(),
+                        gap.to() == null ? "" : " up to " + gap.to(),
+                        gap.reason());
+        spec.commandLine().getErr().println("shunt: warning: " + TextTable.escapeText(description));
+    }
+}

@@ -1,0 +1,91 @@
+package io.shunt.cli.history;
+
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.util.zip.GZIPInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class ArchiveSinkTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void restartCutsOffAnUnsavedPageAndContinuesInTheNextFile() throws IOException {
+        try (ArchiveSink sink = openSink(1 << 20)) {
+            assertThat(sink.findCursor()).isNull();
+            sink.writePage(createPage("first"));
+            sink.writePage(createPage("second"));
+        }
+        Files.writeString(directory.resolve("decisions-0000000001.jsonl.gz.open"), "torn", StandardOpenOption.APPEND);
+
+        try (ArchiveSink sink = openSink(1 << 20)) {
+            assertThat(sink.findCursor()).isEqualTo("second");
+            sink.writePage(createPage("third"));
+            sink.finish();
+        }
+
+        assertThat(readFile(1)).containsExactly(formatLine("first"), formatLine("second"));
+        assertThat(readFile(2)).containsExactly(formatLine("third"));
+    }
+
+    @Test
+    void rotatesBySizeAndCompletesAnInterruptedRotation() throws IOException {
+        try (ArchiveSink sink = openSink(1)) {
+            sink.writePage(createPage("first"));
+            sink.writePage(createPage("second"));
+        }
+        Files.delete(directory.resolve("decisions-0000000001.jsonl.gz"));
+        Files.move(directory.resolve("decisions-0000000002.jsonl.gz"), directory.resolve("decisions-0000000002.jsonl.gz.open"));
+
+        try (ArchiveSink sink = openSink(1)) {
+            sink.writePage(createPage("third"));
+        }
+
+        assertThat(readFile(2)).containsExactly(formatLine("second"));
+        assertThat(readFile(3)).containsExactly(formatLine("third"));
+    }
+
+    @Test
+    void refusesAShortenedFileAndALostState() throws IOException {
+        try (ArchiveSink sink = openSink(1)) {
+            sink.writePage(createPage("first"));
+        }
+        try (ArchiveSink sink = openSink(1 << 20)) {
+            sink.writePage(createPage("second"));
+        }
+
+        Files.writeString(directory.resolve("decisions-0000000002.jsonl.gz.open"), "");
+        assertThatThrownBy(() -> openSink(1)).hasMessageContaining("has size_bytes=0");
+        Files.delete(directory.resolve("state"));
+        assertThatThrownBy(() -> openSink(1)).hasMessageContaining("does not account for it");
+    }
+
+    private ArchiveSink openSink(long maxFileBytes) throws IOException {
+        return new ArchiveSink(directory, maxFileBytes, Duration.ofHours(1));
+    }
+
+    private static DecisionPage createPage(String name) {
+        return new DecisionPage(List.of(), List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)), name, Instant.EPOCH);
+    }
+
+    private static String formatLine(String name) {
+        return "{\"type\":\"gap\",\"coordinator\":\"coordinator-0\",\"reason\":\"" + name + "\"}";
+    }
+
+    private List<String> readFile(int number) throws IOException {
+        try (var input = new GZIPInputStream(Files.newInputStream(directory.resolve("decisions-%010d.jsonl.gz".formatted(number))))) {
+            return new String(input.readAllBytes(), UTF_8).lines().toList();
+        }
+    }
+}

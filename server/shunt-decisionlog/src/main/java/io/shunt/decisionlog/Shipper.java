@@ -1,0 +1,319 @@
+package io.shunt.decisionlog;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.ClusterState;
+import java.util.function.Consumer;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.storage.row.DecisionRows;
+import java.util.Deque;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.EventLoop;
+import java.util.HashSet;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import io.shunt.protocol.runtime.LoopIds;
+import java.util.Map;
+import io.shunt.protocol.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.shunt.storage.row.ParcelHash;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.api.RowKey;
+import java.util.Set;
+import io.shunt.protocol.Topology;
+import com.google.protobuf.UnsafeByteOperations;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Writes frames to replica groups as decision rows. A screen's frame goes with the next write to its station's group, and any other
+ * with the next write to any group. Without a write, a row leaves alone after {@link #MAX_DELAY_NANOS}.
+ *
+ * <p>A row needs nothing else of its group, and readers ask all groups. So after a failure, rows go to another group until the first
+ * has confirmed a probe. Only the event loop calls it.
+ */
+final class Shipper {
+    static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(200);
+    static final int TARGET_ROW_BYTES = 128 << 10;
+
+    private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    /** Beyond it, the frames of a failed row are left to the spool. */
+    private static final long MAX_HELD_BYTES = 8 << 20;
+
+    private static final long MAX_BYTES_FOR_BACKLOG = 2 << 20;
+    private static final int ANY_GROUP_ID = -1;
+
+    /** Gets exactly one call for each frame. */
+    interface Owner {
+        void onConfirmed();
+
+        /** The frame has left the heap, and must be shipped again. That never happens to a gap. */
+        void onDropped();
+    }
+
+    private record Entry(Frame frame, Owner owner) {}
+
+    private static final class Row {
+        final List<Entry> entries = new ArrayList<>();
+        long dueNanos;
+        int byteCount;
+        int failureCount;
+
+        void addEntry(Entry entry) {
+            entries.add(entry);
+            byteCount += entry.frame().batch().size();
+        }
+    }
+
+    private final EventLoop loop;
+    private final QuorumWriter writer;
+    private final FeedClock clock;
+    private final Runnable onProgress;
+    private final ByteString coordinatorField;
+    private final LongAdder retryCounter;
+    private final Map<Integer, Row> openRowByGroupId = new LinkedHashMap<>();
+    /** Every row that is open, being written or held. */
+    private final Set<Row> rows = new LinkedHashSet<>();
+    /** Rows that wait for a usable group. */
+    private final Deque<Row> heldRows = new ArrayDeque<>();
+
+    private final Set<Integer> failedGroupIds = new HashSet<>();
+    private final Map<Integer, ReplicaGroup> groupById = new LinkedHashMap<>();
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
+    private int lastGroupId = ANY_GROUP_ID;
+    private long byteCount;
+    private boolean isTimerScheduled;
+
+    /** {@code onProgress} runs when {@link #canTakeBacklog} may have become true. */
+    Shipper(NodeContext context, QuorumWriter writer, FeedClock clock, Runnable onProgress) {
+        this.loop = context.loop();
+        this.writer = writer;
+        this.clock = clock;
+        this.onProgress = onProgress;
+        coordinatorField = DecisionBatch.newBuilder()
+                .setCoordinator(LoopIds.getNodeId(context.nodeId()))
+                .build()
+                .toByteString();
+        retryCounter = context.metrics().getCounter("decision_log_retries_total");
+        writer.setFlushListener(this::joinWrite);
+    }
+
+    /** The writer must already have {@code newTopology}. */
+    void setTopology(Topology newTopology) {
+        if (newTopology.getEpoch() > 0) {
+            topology = newTopology;
+            groupById.clear();
+            topology.getState().getGroupsList().forEach(group -> groupById.put(group.getId(), group));
+            loop.execute(this::sendHeldRows);
+        }
+    }
+
+    void ship(Frame frame, Owner owner) {
+        ReplicaGroup group = frame.station() == null ? null : topology.findGroup(frame.station());
+        int groupId = group == null || !isUsable(group) ? ANY_GROUP_ID : group.getId();
+        Row row = openRowByGroupId.get(groupId);
+        if (row == null) {
+            row = new Row();
+            row.dueNanos = loop.nanoTime() + MAX_DELAY_NANOS;
+            openRowByGroupId.put(groupId, row);
+            rows.add(row);
+            scheduleTimer();
+        }
+        row.addEntry(new Entry(frame, owner));
+        byteCount += frame.batch().size();
+        if (row.byteCount >= TARGET_ROW_BYTES) {
+            sendOpenRow(groupId);
+            loop.execute(writer::flush);
+        }
+    }
+
+    /** Sends the open rows without waiting for a write. */
+    void flush() {
+        sendRowsDueBy(Long.MAX_VALUE);
+    }
+
+    boolean canTakeBacklog() {
+        return byteCount < MAX_BYTES_FOR_BACKLOG && groupById.values().stream().anyMatch(this::isUsable);
+    }
+
+    boolean isCongested() {
+        return byteCount >= MAX_HELD_BYTES / 2;
+    }
+
+    /** Returns encoded batches with the unconfirmed gaps, and the unconfirmed records of {@code parcel}. */
+    List<ByteString> findRecords(String parcel) {
+        int parcelHash = ParcelHash.hashParcel(parcel);
+        return rows.stream()
+                .flatMap(row -> row.entries.stream())
+                .map(Entry::frame)
+                .filter(frame -> frame.isGap() || frame.mayHaveParcel(parcelHash))
+                .map(frame -> DecisionBatches.selectParcel(DecisionBatches.parse(coordinatorField.concat(frame.batch())), parcel)
+                        .toByteString())
+                .toList();
+    }
+
+    private boolean isUsable(ReplicaGroup group) {
+        return !failedGroupIds.contains(group.getId()) && !topology.isGroupEmpty(group.getId());
+    }
+
+    private void joinWrite(ReplicaGroup group) {
+        if (!openRowByGroupId.isEmpty() && groupById.containsKey(group.getId()) && isUsable(group)) {
+            lastGroupId = group.getId();
+            sendOpenRow(group.getId());
+            sendOpenRow(ANY_GROUP_ID);
+        }
+    }
+
+    private void scheduleTimer() {
+        if (!isTimerScheduled && !openRowByGroupId.isEmpty()) {
+            isTimerScheduled = true;
+            loop.schedule(openRowByGroupId.values().iterator().next().dueNanos - loop.nanoTime(), () -> {
+                isTimerScheduled = false;
+                sendRowsDueBy(loop.nanoTime());
+                scheduleTimer();
+            });
+        }
+    }
+
+    private void sendRowsDueBy(long dueNanos) {
+        List<Integer> groupIds = openRowByGroupId.entrySet().stream()
+                .filter(entry -> entry.getValue().dueNanos <= dueNanos)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!groupIds.isEmpty()) {
+            groupIds.forEach(this::sendOpenRow);
+            writer.flush();
+        }
+    }
+
+    /** Without a usable group the row is still sent once, because the replicas that run then have a copy. */
+    private void sendOpenRow(int groupId) {
+        Row row = openRowByGroupId.remove(groupId);
+        if (row == null) {
+            return;
+        }
+        ReplicaGroup group = findUsableGroup(groupId);
+        if (group == null) {
+            group = groupById.get(lastGroupId);
+        }
+        if (group == null) {
+            holdRow(row);
+        } else {
+            sendRow(row, group);
+        }
+    }
+
+    /** Prefers {@code groupId}, and then the group of the last row, to which this loop is connected. */
+    private @Nullable ReplicaGroup findUsableGroup(int groupId) {
+        ReplicaGroup preferred = groupById.get(groupId == ANY_GROUP_ID ? lastGroupId : groupId);
+        if (preferred != null && isUsable(preferred)) {
+            return preferred;
+        }
+        List<ReplicaGroup> groups = groupById.values().stream().filter(this::isUsable).toList();
+        return groups.isEmpty() ? null : groups.get(loop.random().nextInt(groups.size()));
+    }
+
+    private void sendRow(Row row, ReplicaGroup group) {
+        lastGroupId = group.getId();
+        List<int[]> parcelHashes = new ArrayList<>(row.entries.size());
+        boolean hasGap = false;
+        for (Entry entry : row.entries) {
+            parcelHashes.add(entry.frame().parcelHashes());
+            hasGap |= entry.frame().isGap();
+        }
+        ByteString header = DecisionRows.encodeHeader(parcelHashes);
+        ByteBuffer payload = ByteBuffer.allocate(header.size() + coordinatorField.size() + row.byteCount);
+        header.copyTo(payload);
+        coordinatorField.copyTo(payload);
+        row.entries.forEach(entry -> entry.frame().batch().copyTo(payload));
+        writeRow(
+                group,
+                hasGap ? DecisionRows.GAP_KEY_LOW : loop.random().nextLong(1, Long.MAX_VALUE),
+                UnsafeByteOperations.unsafeWrap(payload.array()),
+                WRITE_TIMEOUT_NANOS << Math.min(row.failureCount, MAX_TIMEOUT_DOUBLING_COUNT),
+                isConfirmed -> finishWrite(row, group.getId(), isConfirmed));
+    }
+
+    private void writeRow(ReplicaGroup group, long keyLow, ByteString payload, long timeoutNanos, Consumer<Boolean> onOutcome) {
+        var row = new EncodedScan(
+                group.getStations(0),
+                Instant.EPOCH.plusNanos(clock.createFeedNanos()),
+                new RowKey(loop.random().nextLong(), keyLow),
+                payload);
+        // The writer may be in the middle of its own step.
+        writer.writeDecisionRow(row, timeoutNanos, failure -> loop.execute(() -> {
+            if (failure != null) {
+                clock.recordFailure();
+            }
+            onOutcome.accept(failure == null);
+        }));
+    }
+
+    private void finishWrite(Row row, int groupId, boolean isConfirmed) {
+        if (isConfirmed) {
+            removeRow(row);
+            row.entries.forEach(entry -> entry.owner().onConfirmed());
+            onProgress.run();
+            return;
+        }
+        retryCounter.increment();
+        row.failureCount++;
+        if (failedGroupIds.add(groupId)) {
+            probeGroup(groupId);
+        }
+        holdRow(row);
+        sendHeldRows();
+    }
+
+    private void holdRow(Row row) {
+        if (byteCount <= MAX_HELD_BYTES || row.entries.stream().anyMatch(entry -> entry.frame().isGap())) {
+            heldRows.add(row);
+        } else {
+            removeRow(row);
+            row.entries.forEach(entry -> entry.owner().onDropped());
+        }
+    }
+
+    private void removeRow(Row row) {
+        rows.remove(row);
+        byteCount -= row.byteCount;
+    }
+
+    private void sendHeldRows() {
+        ReplicaGroup group = heldRows.isEmpty() ? null : findUsableGroup(ANY_GROUP_ID);
+        if (group != null) {
+            while (!heldRows.isEmpty()) {
+                sendRow(heldRows.remove(), group);
+            }
+            writer.flush();
+        }
+        onProgress.run();
+    }
+
+    /** A replica stores each attempt of a row that reaches it, so only a probe is repeated while the group cannot confirm. */
+    private void probeGroup(int groupId) {
+        ReplicaGroup group = groupById.get(groupId);
+        if (group == null) {
+            failedGroupIds.remove(groupId);
+            return;
+        }
+        writeRow(group, 1, DecisionRows.PROBE_PAYLOAD, WRITE_TIMEOUT_NANOS, isConfirmed -> {
+            if (isConfirmed) {
+                failedGroupIds.remove(groupId);
+                sendHeldRows();
+            } else {
+                loop.schedule(PROBE_INTERVAL_NANOS, () -> probeGroup(groupId));
+            }
+        });
+        writer.flush();
+    }
+}

@@ -1,0 +1,238 @@
+package io.shunt.decisionlog;
+
+import java.util.OptionalLong;
+
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.runtime.EventLoop;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+import io.shunt.protocol.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.decisionlog.spool.Spool;
+
+/**
+ * Tracks which spool files have unconfirmed frames. It releases the others, syncs those that stay, and ships again from a file what
+ * has left the heap. Only the event loop calls it.
+ */
+final class SpoolFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolFiles.class);
+    /** The id under which gaps are tracked, which no file has. */
+    private static final long GAPS_ID = 0;
+
+    private enum Age {
+        NEW,
+        /** It has been closed since the previous tick. */
+        CLOSED,
+        SYNCED
+    }
+
+    private record Replay(List<Frame> frames, boolean isIntact) {}
+
+    private final class SpoolFile implements Shipper.Owner {
+        final long id;
+        /** No record of the file is earlier; 0 if no such time is known. */
+        long firstMillis;
+
+        long byteCount;
+        int unconfirmedCount;
+        boolean needsReplay;
+        Age age = Age.NEW;
+
+        SpoolFile(long id, long firstMillis) {
+            this.id = id;
+            this.firstMillis = firstMillis;
+        }
+
+        @Override
+        public void onConfirmed() {
+            unconfirmedCount--;
+            releaseIfConfirmed(this);
+        }
+
+        @Override
+        public void onDropped() {
+            unconfirmedCount--;
+            needsReplay = true;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Spool spool;
+    private final Shipper shipper;
+    private final LongAdder gapCounter;
+    private final Map<Long, SpoolFile> fileById = new LinkedHashMap<>();
+    private @Nullable SpoolFile activeFile;
+    private boolean isReplaying;
+    private boolean isClosed;
+
+    SpoolFiles(NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock) {
+        this.loop = context.loop();
+        this.spool = spool;
+        this.shipper = new Shipper(context, writer, clock, this::replayNextFile);
+        gapCounter = context.metrics().getCounter("decision_log_gaps_total");
+        Spool.Leftovers leftovers = spool.getLeftovers();
+        leftovers.fileIds().forEach(id -> getFile(id, leftovers.confirmedMillis()).needsReplay = true);
+        context.metrics().registerGauge("decision_log_backlog_bytes", () -> fileById.values().stream()
+                .filter(file -> file.age == Age.SYNCED)
+                .mapToLong(file -> file.byteCount)
+                .sum());
+    }
+
+    Shipper getShipper() {
+        return shipper;
+    }
+
+    /** Returns false if the spool has no space. */
+    boolean tryAppend(Frame frame, long atMillis) {
+        long id = spool.tryAppend(frame.batch());
+        if (id == 0) {
+            closeActiveFile();
+            return false;
+        }
+        SpoolFile file = activeFile;
+        if (file == null || file.id != id) {
+            SpoolFile previous = file;
+            file = getFile(id, atMillis);
+            activeFile = file;
+            if (previous != null) {
+                releaseIfConfirmed(previous);
+            }
+        }
+        file.firstMillis = Math.min(file.firstMillis, atMillis);
+        file.byteCount += frame.batch().size();
+        shipFrame(frame, file);
+        return true;
+    }
+
+    /** Takes a file that the spool has written in the background. */
+    void addFile(long id, List<Frame> frames, long atMillis) {
+        SpoolFile file = getFile(id, atMillis);
+        file.byteCount = frames.stream().mapToLong(frame -> frame.batch().size()).sum();
+        if (shipper.isCongested()) {
+            file.needsReplay = true;
+        } else {
+            frames.forEach(frame -> shipFrame(frame, file));
+        }
+    }
+
+    /** Ships a gap from {@code fromMillis}, unless that is 0, to the present. */
+    void addGap(long fromMillis, String reason) {
+        long nowMillis = loop.wallTimeMillis();
+        Instant from = fromMillis == 0 || fromMillis > nowMillis ? null : Instant.ofEpochMilli(fromMillis);
+        LOG.warn("Decision records since {} may be missing: {}", from == null ? "an unknown time" : from, reason);
+        gapCounter.increment();
+        SpoolFile gaps = getFile(GAPS_ID, fromMillis);
+        gaps.firstMillis = Math.min(gaps.firstMillis, fromMillis);
+        shipFrame(Frame.ofGap(DecisionCodec.encodeGap(from, Instant.ofEpochMilli(nowMillis), reason)), gaps);
+    }
+
+    boolean hasUnconfirmedGap() {
+        return fileById.containsKey(GAPS_ID);
+    }
+
+    boolean isConfirmed() {
+        return fileById.values().stream().allMatch(file -> file.unconfirmedCount == 0 && !file.needsReplay);
+    }
+
+    /** Returns a time before which every record is confirmed. */
+    long getConfirmedMillis() {
+        return fileById.values().stream().mapToLong(file -> file.firstMillis).reduce(loop.wallTimeMillis(), Math::min);
+    }
+
+    /** Returns a time that no record precedes which is neither confirmed nor in the heap, if there is such a record. */
+    OptionalLong findBacklogMillis() {
+        return fileById.values().stream().filter(file -> file.needsReplay).mapToLong(file -> file.firstMillis).min();
+    }
+
+    /** Closes the active file, and syncs those that were unconfirmed at the previous tick too. */
+    void tick() {
+        closeActiveFile();
+        for (SpoolFile file : fileById.values()) {
+            if (file.age == Age.CLOSED && file.id != GAPS_ID) {
+                spool.syncFile(file.id);
+            }
+            file.age = file.age == Age.NEW ? Age.CLOSED : Age.SYNCED;
+        }
+        replayNextFile();
+    }
+
+    /** No file is released afterwards. */
+    void close() {
+        closeActiveFile();
+        isClosed = true;
+    }
+
+    private void closeActiveFile() {
+        SpoolFile file = activeFile;
+        activeFile = null;
+        spool.closeActiveFile();
+        if (file != null) {
+            releaseIfConfirmed(file);
+        }
+    }
+
+    private SpoolFile getFile(long id, long firstMillis) {
+        return fileById.computeIfAbsent(id, _ -> new SpoolFile(id, firstMillis));
+    }
+
+    private void shipFrame(Frame frame, SpoolFile file) {
+        file.unconfirmedCount++;
+        shipper.ship(frame, file);
+    }
+
+    private void releaseIfConfirmed(SpoolFile file) {
+        if (file.unconfirmedCount == 0 && !file.needsReplay && !file.equals(activeFile) && !isClosed) {
+            fileById.remove(file.id);
+            if (file.id != GAPS_ID) {
+                spool.releaseFile(file.id);
+            }
+        }
+    }
+
+    private void replayNextFile() {
+        if (isReplaying || isClosed) {
+            return;
+        }
+        for (SpoolFile file : fileById.values()) {
+            if (file.needsReplay && file.unconfirmedCount == 0 && !file.equals(activeFile)) {
+                if (shipper.canTakeBacklog()) {
+                    replayFile(file);
+                }
+                return;
+            }
+        }
+    }
+
+    private void replayFile(SpoolFile file) {
+        isReplaying = true;
+        spool.readFile(
+                file.id,
+                content -> new Replay(content.frames().stream().map(Frame::decode).toList(), content.isIntact()),
+                replay -> finishReplay(file, replay),
+                exception -> {
+                    LOG.warn("Cannot read file_id={} of the decision spool; retrying: {}", file.id, exception.toString());
+                    isReplaying = false;
+                    // The other files go first.
+                    fileById.remove(file.id);
+                    fileById.put(file.id, file);
+                });
+    }
+
+    private void finishReplay(SpoolFile file, Replay replay) {
+        isReplaying = false;
+        file.needsReplay = false;
+        if (!replay.isIntact()) {
+            addGap(file.firstMillis, "a file of the coordinator's spool was damaged or deleted before its records were replicated");
+        }
+        file.byteCount = replay.frames().stream().mapToLong(frame -> frame.batch().size()).sum();
+        replay.frames().forEach(frame -> shipFrame(frame, file));
+        releaseIfConfirmed(file);
+        replayNextFile();
+    }
+}

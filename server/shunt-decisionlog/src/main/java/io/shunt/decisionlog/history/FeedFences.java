@@ -1,0 +1,87 @@
+package io.shunt.decisionlog.history;
+
+import java.util.OptionalLong;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.api.RowKey;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Closes a group's feed up to a time, with a fence that a write quorum acknowledges. The replicas then confirm no row with an
+ * earlier feed time, whichever of them restart or are replaced. Only the event loop calls it.
+ */
+final class FeedFences {
+    /** A row that takes longer from its coordinator to the replicas is written again. */
+    private static final long LAG_NANOS = MILLISECONDS.toNanos(300);
+    /** The readers of one event loop share a fence for this long. */
+    static final long INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final class Fence {
+        final long feedNanos;
+        final long startNanos;
+        final List<Consumer<OptionalLong>> waiters = new ArrayList<>();
+        @Nullable OptionalLong outcome;
+
+        Fence(long feedNanos, long startNanos) {
+            this.feedNanos = feedNanos;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final EventLoop loop;
+    private final QuorumWriter writer;
+    private final Map<Integer, Fence> fenceByGroupId = new HashMap<>();
+
+    FeedFences(EventLoop loop, QuorumWriter writer) {
+        this.loop = loop;
+        this.writer = writer;
+    }
+
+    /** Passes a recent time before which the group is closed to {@code onOutcome}, or none after a timeout. */
+    void closeGroup(ReplicaGroup group, Consumer<OptionalLong> onOutcome) {
+        Fence fence = fenceByGroupId.get(group.getId());
+        if (fence == null || (fence.outcome != null && loop.nanoTime() - fence.startNanos >= INTERVAL_NANOS)) {
+            fence = new Fence(MILLISECONDS.toNanos(loop.wallTimeMillis()) - LAG_NANOS, loop.nanoTime());
+            fenceByGroupId.put(group.getId(), fence);
+            writeFence(group, fence);
+        }
+        if (fence.outcome == null) {
+            fence.waiters.add(onOutcome);
+        } else {
+            onOutcome.accept(fence.outcome);
+        }
+    }
+
+    /** A replica refuses a fence until it has saved a lease for it. */
+    private void writeFence(ReplicaGroup group, Fence fence) {
+        var row = new EncodedScan(
+                group.getStations(0), Instant.EPOCH.plusNanos(fence.feedNanos), new RowKey(0, 0), DecisionRows.FENCE_PAYLOAD);
+        long endNanos = fence.startNanos + TIMEOUT_NANOS;
+        writer.writeDecisionRow(row, endNanos - loop.nanoTime(), failure -> loop.execute(() -> {
+            if (failure != null && loop.nanoTime() + RETRY_NANOS < endNanos) {
+                loop.schedule(RETRY_NANOS, () -> writeFence(group, fence));
+                return;
+            }
+            OptionalLong outcome = failure == null ? OptionalLong.of(fence.feedNanos) : OptionalLong.empty();
+            fence.outcome = outcome;
+            fence.waiters.forEach(waiter -> waiter.accept(outcome));
+            fence.waiters.clear();
+        }));
+        loop.execute(writer::flush);
+    }
+}

@@ -1,0 +1,158 @@
+package io.shunt.decisionlog.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.shunt.protocol.runtime.Cancellable;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.Deque;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.GroupChanges;
+import java.util.HashSet;
+import io.shunt.protocol.wire.HistoryPage;
+import io.shunt.protocol.wire.HistoryReply;
+import io.shunt.protocol.wire.HistoryRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.shunt.protocol.runtime.Network;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.ReplicaGroup;
+import java.util.Set;
+import io.shunt.protocol.wire.StorageMessage;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+/** Gets the pages of a read quorum of a replica group. Only the event loop calls it. */
+final class GroupReader {
+    /** How long the first members have before all are asked. */
+    private static final long FIRST_RETRY_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final long MAX_RETRY_NANOS = SECONDS.toNanos(2);
+
+    private final class Read {
+        final ReplicaGroup group;
+        final HistoryRequest.Builder request;
+        final long deadlineNanos;
+        final Consumer<List<HistoryPage>> onPages;
+        final Deque<String> unaskedIds = new ArrayDeque<>();
+        final Map<String, HistoryPage> pageByNodeId = new LinkedHashMap<>();
+        final Set<String> failedIds = new HashSet<>();
+        long retryNanos = FIRST_RETRY_NANOS;
+        Cancellable timer = () -> {};
+
+        Read(ReplicaGroup group, HistoryRequest.Builder request, long deadlineNanos, Consumer<List<HistoryPage>> onPages) {
+            this.group = group;
+            this.request = request;
+            this.deadlineNanos = deadlineNanos;
+            this.onPages = onPages;
+        }
+
+        void askNextMember() {
+            String nodeId = unaskedIds.poll();
+            if (nodeId != null) {
+                request.setTimeoutMillis((int) NANOSECONDS.toMillis(deadlineNanos - loop.nanoTime()));
+                network.getPeer(nodeId)
+                        .send(Envelope.newBuilder()
+                                .setStorage(StorageMessage.newBuilder().setHistoryRequest(request))
+                                .build());
+            }
+        }
+
+        void scheduleRetry() {
+            timer = loop.schedule(Math.min(retryNanos, deadlineNanos - loop.nanoTime()), this::retry);
+            retryNanos = Math.min(4 * retryNanos, MAX_RETRY_NANOS);
+        }
+
+        void retry() {
+            if (loop.nanoTime() >= deadlineNanos) {
+                finish(List.of());
+                return;
+            }
+            if (unaskedIds.isEmpty()) {
+                group.getReplicasList().stream().filter(id -> !pageByNodeId.containsKey(id)).forEach(unaskedIds::add);
+            }
+            scheduleRetry();
+            while (!unaskedIds.isEmpty()) {
+                askNextMember();
+            }
+        }
+
+        void addPage(String nodeId, HistoryPage page) {
+            failedIds.remove(nodeId);
+            pageByNodeId.put(nodeId, page);
+            if (pageByNodeId.size() >= group.getReadQuorum()) {
+                finish(List.copyOf(pageByNodeId.values()));
+            }
+        }
+
+        void recordFailure(String nodeId) {
+            if (!pageByNodeId.containsKey(nodeId) && failedIds.add(nodeId)) {
+                if (group.getReplicasCount() - failedIds.size() < group.getReadQuorum()) {
+                    finish(List.of());
+                } else {
+                    askNextMember();
+                }
+            }
+        }
+
+        void finish(List<HistoryPage> pages) {
+            timer.cancel();
+            if (readById.remove(request.getRequestId()) != null) {
+                onPages.accept(pages);
+            }
+        }
+    }
+
+    private final EventLoop loop;
+    private final Network network;
+    private final Map<Long, Read> readById = new LinkedHashMap<>();
+
+    GroupReader(NodeContext context) {
+        this.loop = context.loop();
+        this.network = context.network();
+    }
+
+    static String formatName(ReplicaGroup group) {
+        return "group-" + group.getId();
+    }
+
+    /** Calls {@code onPages} once in a later event, with no page if too few members answer by {@code deadlineNanos}. */
+    void read(ReplicaGroup group, HistoryRequest.Builder request, long deadlineNanos, Consumer<List<HistoryPage>> onPages) {
+        request.setRequestId(loop.random().nextLong()).setGroup(GroupChanges.createRange(group));
+        var read = new Read(group, request, deadlineNanos, onPages);
+        readById.put(request.getRequestId(), read);
+        List<String> nodeIds = new ArrayList<>(group.getReplicasList());
+        Collections.shuffle(nodeIds, loop.random());
+        nodeIds.sort(Comparator.comparing(nodeId -> GroupChanges.isJoining(group, nodeId)));
+        read.unaskedIds.addAll(nodeIds);
+        read.scheduleRetry();
+        for (int count = 0; count < group.getReadQuorum() && loop.nanoTime() < deadlineNanos; count++) {
+            read.askNextMember();
+        }
+    }
+
+    void onReply(String nodeId, HistoryReply reply) {
+        Read read = readById.get(reply.getRequestId());
+        if (read == null || !read.group.getReplicasList().contains(nodeId)) {
+            return;
+        }
+        if (reply.hasPage()) {
+            read.addPage(nodeId, reply.getPage());
+        } else {
+            read.recordFailure(nodeId);
+        }
+    }
+
+    void onDisconnect(Peer peer) {
+        for (Read read : List.copyOf(readById.values())) {
+            if (read.group.getReplicasList().contains(peer.getId()) && network.getPeer(peer.getId()).equals(peer)) {
+                read.recordFailure(peer.getId());
+            }
+        }
+    }
+}

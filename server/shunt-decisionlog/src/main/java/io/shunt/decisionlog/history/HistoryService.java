@@ -1,0 +1,172 @@
+package io.shunt.decisionlog.history;
+
+import io.shunt.coordinator.AdminHandler;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.shunt.protocol.runtime.Component;
+import java.util.function.Consumer;
+import io.shunt.protocol.wire.DecisionReports;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.api.ErrorCode;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.wire.FeedRequest;
+import java.util.HashSet;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.storage.write.QuorumWriter;
+import java.util.Set;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Answers parcel lookups and the feed on one event loop of a coordinator, and passes other requests on. */
+public final class HistoryService implements Component, AdminHandler {
+    private static final int MAX_RUNNING_COUNT = 64;
+    private static final int MAX_CONSUMER_COUNT = 256;
+    private static final long MAX_RESERVED_NANOS = SECONDS.toNanos(5);
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final AdminHandler admin;
+    private final TopologyPinner pinner;
+    private final GroupReader reader;
+    private final FeedFences fences;
+    private final Set<String> consumerGaugeNames = new HashSet<>();
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
+    private int lookupCount;
+    private int pollCount;
+
+    /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
+    public HistoryService(NodeContext context, AdminHandler admin, QuorumWriter writer, TopologyPinner pinner) {
+        this.context = context;
+        this.loop = context.loop();
+        this.admin = admin;
+        this.pinner = pinner;
+        reader = new GroupReader(context);
+        fences = new FeedFences(loop, writer);
+        if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
+            context.metrics().registerGauge("retention_seconds", () -> topology.getState().getRetentionMillis() / 1e3);
+        }
+    }
+
+    @Override
+    public void onTopology(Topology newTopology) {
+        if (newTopology.getEpoch() > 0) {
+            topology = newTopology;
+        }
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (envelope.getStorage().hasHistoryReply()) {
+            reader.onReply(sender.getId(), envelope.getStorage().getHistoryReply());
+        }
+    }
+
+    @Override
+    public void onDisconnect(Peer peer) {
+        reader.onDisconnect(peer);
+    }
+
+    @Override
+    public void handle(
+            AdminRequest request, TokenGrant grant, long timeoutNanos, Consumer<AdminResponse> onResponse, Consumer<Failure> onFailure) {
+        long deadlineNanos = loop.nanoTime() + timeoutNanos - Math.min(timeoutNanos / 8, MILLISECONDS.toNanos(500));
+        try {
+            switch (request.getKindCase()) {
+                case DECISIONS -> {
+                    checkCapacity(lookupCount, "parcel lookups");
+                    // A record that its coordinator no longer has at this step is confirmed, and so is found by the next.
+                    admin.handle(
+                            request,
+                            grant,
+                            timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
+                            reports -> lookUpParcel(request.getDecisions(), reports.getDecisions(), deadlineNanos, onResponse, onFailure),
+                            onFailure);
+                }
+                case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
+                default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
+            }
+        } catch (ShuntException e) {
+            onFailure.accept(Failures.fromException(e));
+        }
+    }
+
+    private void lookUpParcel(
+            DecisionsRequest request,
+            DecisionReports coordinatorReports,
+            long deadlineNanos,
+            Consumer<AdminResponse> onResponse,
+            Consumer<Failure> onFailure) {
+        lookupCount++;
+        var isPinned = new CompletableFuture<Boolean>();
+        Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> isPinned.complete(false));
+        var _ = isPinned.thenAccept(hasPin -> {
+            timer.cancel();
+            if (!hasPin) {
+                lookupCount--;
+                onFailure.accept(Failures.create(ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time"));
+                return;
+            }
+            new ParcelLookup(request, coordinatorReports, reports -> {
+                        lookupCount--;
+                        onResponse.accept(AdminResponse.newBuilder().setDecisions(reports).build());
+                    })
+                    .start(topology, reader, deadlineNanos);
+        });
+        pinner.pinTopology(() -> isPinned.complete(true));
+    }
+
+    private void readFeed(FeedRequest request, long deadlineNanos, Consumer<AdminResponse> onResponse, Consumer<Failure> onFailure) {
+        checkCapacity(pollCount, "reads of the feed");
+        if (!request.getConsumer().isEmpty() && !Topology.NAME_PATTERN.matcher(request.getConsumer()).matches()) {
+            throw ShuntException.invalidArgument("consumer does not match the pattern " + Topology.NAME_PATTERN);
+        }
+        var poll = new FeedPoll(loop, fences, reader, () -> topology, request, deadlineNanos, response -> {
+            pollCount--;
+            if (response == null) {
+                onFailure.accept(Failures.create(ErrorCode.INPUT_UNAVAILABLE, "no replica group has a write quorum and a read quorum"));
+            } else {
+                onResponse.accept(AdminResponse.newBuilder().setFeed(response).build());
+            }
+        });
+        reportPosition(request, poll.getPositionNanos());
+        pollCount++;
+        poll.startRound();
+    }
+
+    /** A consumer that has stopped keeps its last position, so that an alert sees its backlog grow. */
+    private void reportPosition(FeedRequest request, long positionNanos) {
+        if (request.getConsumer().isEmpty() || positionNanos == 0) {
+            return;
+        }
+        String name = "decision_feed_position_seconds{consumer=\"%s\",partition=\"%d/%d\",loop=\"%d\"}"
+                .formatted(
+                        request.getConsumer(),
+                        request.getFilter().getPartitionIndex(),
+                        request.getFilter().getPartitionCount(),
+                        LoopIds.getLoopIndex(context.nodeId()));
+        if (consumerGaugeNames.size() < MAX_CONSUMER_COUNT) {
+            consumerGaugeNames.add(name);
+        }
+        if (consumerGaugeNames.contains(name)) {
+            context.metrics().registerGauge(name, () -> positionNanos / 1e9);
+        }
+    }
+
+    private static void checkCapacity(int runningCount, String description) {
+        if (runningCount >= MAX_RUNNING_COUNT) {
+            throw new ShuntException(ErrorCode.OVERLOADED, runningCount + " " + description + " are running");
+        }
+    }
+}

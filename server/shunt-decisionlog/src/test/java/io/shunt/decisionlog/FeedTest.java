@@ -1,0 +1,208 @@
+package io.shunt.decisionlog;
+
+import java.util.ArrayList;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
+import io.shunt.query.execution.result.Decisions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.shunt.storage.disk.MemoryDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shunt.protocol.wire.RemovedCoordinator;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shunt.api.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.shunt.decisionlog.TestCluster.listParcels;
+import io.shunt.api.RuleMatcher.Match;
+
+/** A cursor passes no confirmed record without a gap. */
+class FeedTest {
+    private static final DecisionFeedRequest FROM_START = DecisionFeedRequest.fromStart();
+
+    private TestCluster cluster = new TestCluster(1).startCoordinator();
+
+    @Test
+    void waitingReaderGetsARecordOnceWithinASecond() {
+        String cursor = cluster.readPage(FROM_START).cursor();
+        Instant startTime = cluster.getTime();
+        cluster.recordScreen("P");
+
+        DecisionPage page = cluster.readPage(FROM_START.withCursor(cursor).withMaxWait(Duration.ofSeconds(5)));
+
+        assertThat(listParcels(page.decisions())).containsExactly("P");
+        assertThat(cluster.getTime()).isBefore(startTime.plusSeconds(1));
+        assertThat(cluster.readFeed(page.cursor()).decisions()).isEmpty();
+    }
+
+    @Test
+    void hasARecordThatAnyOneReplicaMissed() {
+        for (int index = 0; index < 4; index++) {
+            Cancellable partition = cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), TestCluster.listIds(index));
+            cluster.recordScreen("P" + index);
+            cluster.runFor(Duration.ofMillis(600));
+            partition.cancel();
+        }
+
+        for (int readCount = 0; readCount < 10; readCount++) {
+            assertThat(listParcels(cluster.readPage(FROM_START).decisions())).containsExactly("P0", "P1", "P2", "P3");
+        }
+    }
+
+    /** The reader's clock is right, and the writer's is behind, as if its row had been delayed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "restart", "empty disks", "new members"})
+    void recordWithATimeBehindTheCursorIsWrittenAgain(String event) {
+        cluster.coordinator.getLoop().stepWallClock(120_000);
+        String cursor = cluster.readPage(FROM_START).cursor();
+        cluster.coordinator.getLoop().stepWallClock(-120_000);
+        switch (event) {
+            case "restart" -> cluster.restartIntakes(0, 1, 2, 3);
+            case "empty disks" -> IntStream.range(0, 4).forEach(index -> {
+                cluster.crashIntakes(index);
+                cluster.startIntake(index, new MemoryDisk());
+                cluster.waitUntilReady();
+            });
+            case "new members" -> {
+                cluster.changeMembers(2, 3, 4, 5);
+                cluster.crashIntakes(0, 1);
+                cluster.startIntake(0, new MemoryDisk());
+                cluster.startIntake(1, new MemoryDisk());
+                cluster.changeMembers(0, 1, 4, 5);
+            }
+            default -> {}
+        }
+
+        cluster.recordScreen("late");
+        cluster.runFor(Duration.ofMinutes(3));
+
+        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsExactly("late");
+    }
+
+    @Test
+    void cursorSurvivesTheReplacementOfEveryMemberAndOfTheCoordinator() {
+        cluster.recordScreen("read");
+        String cursor = cluster.readFeed(null).cursor();
+        cluster.recordScreen("unread");
+        cluster.stopCoordinator();
+        cluster.startCoordinator();
+
+        cluster.changeMembers(2, 3, 4, 5);
+        cluster.crashIntakes(0, 1);
+        cluster.startIntake(0, new MemoryDisk());
+        cluster.startIntake(1, new MemoryDisk());
+        cluster.changeMembers(0, 1, 4, 5);
+        DecisionPage feed = cluster.readFeed(cursor);
+
+        assertThat(listParcels(feed.decisions())).containsExactly("unread");
+        assertThat(feed.gaps()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void coordinatorWithAWrongClockLosesNoRecord(long offsetMillis) {
+        String cursor = cluster.readFeed(null).cursor();
+        cluster.coordinator.getLoop().stepWallClock(offsetMillis);
+
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.coordinator.getLoop().stepWallClock(-offsetMillis);
+
+        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsExactly("P");
+    }
+
+    @Test
+    void expiredCursorGetsOneGapAndTheRetainedRecords() {
+        String cursor = cluster.readFeed(null).cursor();
+        Instant lostTime = cluster.getTime().plusMillis(200);
+        cluster.recordScreen("expired");
+        cluster.runFor(TestCluster.RETENTION.multipliedBy(2));
+        cluster.recordScreen("retained");
+
+        DecisionPage feed = cluster.readFeed(cursor);
+
+        assertThat(listParcels(feed.decisions())).containsExactly("retained");
+        assertThat(feed.gaps()).singleElement().matches(gap -> gap.from().isBefore(lostTime) && gap.to().isAfter(lostTime));
+        assertThat(cluster.readFeed(null).gaps()).isEmpty();
+    }
+
+    @Test
+    void unreachableGroupHoldsBackOnlyItsOwnRecords() {
+        cluster = new TestCluster(2).startCoordinator();
+        for (int groupId = 0; groupId < 2; groupId++) {
+            cluster.tryRecord(cluster.createDecisions(Decisions.QueryType.SCREEN, List.of(cluster.createScan(groupId, "P" + groupId)), Match.CLEAR));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.crashIntakes(0, 1, 2);
+
+        DecisionPage page = cluster.readPage(FROM_START);
+        cluster.restartIntakes(0, 1, 2);
+
+        assertThat(listParcels(page.decisions())).containsExactly("P1");
+        assertThat(page.position()).isEqualTo(Instant.EPOCH);
+        assertThat(listParcels(cluster.readFeed(page.cursor()).decisions())).containsExactly("P0");
+        cluster.crashIntakes(0, 1, 2, 4, 5, 6);
+        assertThatThrownBy(() -> cluster.readPage(FROM_START)).hasMessageContaining("no replica group");
+    }
+
+    @Test
+    void partitionsDivideTheRecordsAndAllGetTheGaps() {
+        cluster.startCoordinator().runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < 30; index++) {
+            cluster.recordScreen("P" + index);
+            cluster.runFor(Duration.ofMillis(250));
+        }
+        List<String> parcels = new ArrayList<>();
+
+        for (int index = 0; index < 3; index++) {
+            DecisionPage feed = cluster.readFeed(FROM_START.withPartition(index, 3), cluster.getTime());
+            assertThat(feed.decisions()).isNotEmpty();
+            assertThat(feed.gaps()).hasSize(1);
+            parcels.addAll(listParcels(feed.decisions()));
+            assertThatThrownBy(() -> cluster.readFeed(feed.cursor())).hasMessageContaining("cursor belongs to partition");
+        }
+
+        assertThat(parcels).hasSize(30).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void selectsVerdicts() {
+        for (Verdict verdict : Verdict.values()) {
+            Match match = verdict == Verdict.CLEAR ? Match.CLEAR : new Match(verdict, List.of("rule"));
+            cluster.tryRecord(cluster.createDecisions(Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, verdict.name())), match));
+        }
+
+        DecisionPage feed = cluster.readFeed(FROM_START.withVerdicts(Set.of(Verdict.BLOCK, Verdict.INSPECT)), cluster.getTime().plusSeconds(1));
+
+        assertThat(listParcels(feed.decisions())).containsExactlyInAnyOrder("BLOCK", "INSPECT");
+    }
+
+    @Test
+    void reportsARemovedCoordinatorOnce() {
+        cluster.publishTopology(cluster.topology.getState().toBuilder()
+                .setEpoch(2)
+                .addRemovedCoordinators(RemovedCoordinator.newBuilder().setId("coordinator-1").setRemovedAtMillis(cluster.getTime().toEpochMilli())));
+
+        DecisionPage feed = cluster.readFeed(null);
+
+        assertThat(feed.gaps()).extracting(DecisionHistory.Gap::coordinator).containsExactly("coordinator-1");
+        assertThat(cluster.readFeed(feed.cursor()).gaps()).isEmpty();
+    }
+
+    @Test
+    void metricKeepsThePositionOfAConsumerThatHasStopped() {
+        DecisionPage page = cluster.readPage(FROM_START);
+        cluster.readPage(FROM_START.withCursor(page.cursor()).withConsumer("archive"));
+        cluster.runFor(Duration.ofMinutes(1));
+
+        assertThat((long) cluster.getMetric("decision_feed_position_seconds{consumer=\"archive\",partition=\"0/1\",loop=\"0\"}"))
+                .isEqualTo(page.position().getEpochSecond());
+    }
+}

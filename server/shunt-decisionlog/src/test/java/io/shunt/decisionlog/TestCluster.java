@@ -1,0 +1,307 @@
+package io.shunt.decisionlog;
+
+import io.shunt.coordinator.AdminHandler;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import java.util.function.BooleanSupplier;
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.wire.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.api.Decision;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
+import io.shunt.protocol.wire.DecisionReports;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.protocol.wire.DecisionsRequest;
+import java.time.Duration;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.GroupCopyProgress;
+import io.shunt.decisionlog.history.HistoryService;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.api.ParcelHistory;
+import io.shunt.storage.write.QuorumWriter;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.storage.ScanReplica;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.SimulatedNode;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import io.shunt.testkit.VirtualScheduler;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Replica groups of four intake nodes and the decision log of one coordinator, on a virtual clock. Group G has the station "intake-4G". */
+final class TestCluster {
+    static final Duration RETENTION = Duration.ofMinutes(10);
+    static final String COORDINATOR_ID = "coordinator-0";
+    static final Snapshot SNAPSHOT = new Snapshot(8, ByteString.EMPTY, 77, 0xab, List.of("risk", "costly"), ScorerSet.NONE);
+
+    /** Opens the spool of a coordinator's process. */
+    interface SpoolFactory {
+        Spool openSpool(EventLoop loop, BackgroundExecutor executor) throws IOException;
+    }
+
+    private record Intake(SimulatedNode node, MemoryDisk disk, ScanReplica replica) {}
+
+    final VirtualScheduler scheduler = new VirtualScheduler(1);
+    final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    MemorySpool.Files spoolFiles = new MemorySpool.Files();
+    SpoolFactory spoolFactory = (_, executor) -> new MemorySpool(spoolFiles, executor, true);
+    SimulatedNode coordinator;
+    QuorumWriter writer;
+    DecisionLog log;
+    Topology topology;
+    /** What the coordinator's first pin returns. */
+    long ruleVersion;
+
+    private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
+    private List<Component> components = List.of();
+    private HistoryService history;
+    private long queryCount;
+
+    TestCluster(int groupCount) {
+        ClusterState.Builder state = ClusterState.newBuilder().setEpoch(1).setRetentionMillis(RETENTION.toMillis());
+        // The last two nodes are in no group.
+        IntStream.range(0, 4 * groupCount + 2).forEach(index -> state.addMembersBuilder().setId(getId(index)).setAddress(getId(index)).setRole(NodeRole.INTAKE));
+        state.addMembersBuilder().setId(COORDINATOR_ID).setAddress(COORDINATOR_ID).setRole(NodeRole.COORDINATOR);
+        for (int groupId = 0; groupId < groupCount; groupId++) {
+            state.addGroupsBuilder()
+                    .setId(groupId)
+                    .addAllReplicas(listIds(IntStream.range(4 * groupId, 4 * groupId + 4).toArray()))
+                    .addStations(getId(4 * groupId))
+                    .setWriteQuorum(3)
+                    .setReadQuorum(2);
+        }
+        topology = new Topology(state.build());
+        IntStream.range(0, 4 * groupCount + 2).forEach(index -> startIntake(index, new MemoryDisk()));
+        waitUntilReady();
+    }
+
+    static String getId(int index) {
+        return "intake-" + index;
+    }
+
+    static List<String> listIds(int... indexes) {
+        return IntStream.of(indexes).mapToObj(TestCluster::getId).toList();
+    }
+
+    static List<String> listParcels(List<Decision> decisions) {
+        return decisions.stream().map(decision -> decision.scan().parcel()).toList();
+    }
+
+    /** Ends any running process as in a crash. */
+    TestCluster startCoordinator() {
+        if (coordinator != null) {
+            coordinator.crash();
+        }
+        coordinator = network.addNode(COORDINATOR_ID);
+        NodeContext context = coordinator.getContext();
+        TopologyPinner pinner = onPinned -> context.loop().execute(onPinned);
+        writer = new QuorumWriter(context, pinner);
+        try {
+            Spool spool = spoolFactory.openSpool(context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000));
+            log = new DecisionLog(context, spool, writer, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var local = new LocalDecisions(COORDINATOR_ID, log, null);
+        AdminHandler admin = (request, _, _, onResponse, _) -> onResponse.accept(AdminResponse.newBuilder()
+                .setDecisions(DecisionReports.newBuilder().addReports(local.pollSearch(request.getDecisions())))
+                .build());
+        history = new HistoryService(context, admin, writer, pinner);
+        components = List.of(writer, log, history);
+        coordinator.start(topology, writer, log, history);
+        runFor(Duration.ofMillis(10));
+        ruleVersion = SNAPSHOT.ruleVersion();
+        return this;
+    }
+
+    void stopCoordinator() {
+        var isClosed = new CompletableFuture<Boolean>();
+        log.drain(() -> log.close(() -> isClosed.complete(true)));
+        await(isClosed);
+        coordinator.crash();
+    }
+
+    void startIntake(int index, MemoryDisk disk) {
+        SimulatedNode node = network.addNode(getId(index));
+        var replica = new ScanReplica(
+                node.getContext(),
+                onPinned -> node.getLoop().execute(onPinned),
+                disk,
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000),
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
+        intakeByIndex.put(index, new Intake(node, disk, replica));
+        node.start(topology, replica);
+    }
+
+    MemoryDisk getDisk(int index) {
+        return intakeByIndex.get(index).disk();
+    }
+
+    void crashIntakes(int... indexes) {
+        IntStream.of(indexes).forEach(index -> intakeByIndex.get(index).node().crash());
+    }
+
+    void restartIntakes(int... indexes) {
+        crashIntakes(indexes);
+        IntStream.of(indexes).forEach(index -> startIntake(index, getDisk(index)));
+        waitUntilReady();
+    }
+
+    /** Changes the members of group 0, and waits for the copies. */
+    void changeMembers(int... indexes) {
+        ClusterState.Builder state = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
+        GroupChanges.startChange(
+                state,
+                ReconfigureGroup.newBuilder()
+                        .setBaseGroupEpoch(state.getGroups(0).getEpoch())
+                        .setConfiguration(GroupConfiguration.newBuilder().addAllReplicas(listIds(indexes)).setWriteQuorum(3).setReadQuorum(2))
+                        .build());
+        publishTopology(state);
+        waitUntil(() -> IntStream.of(indexes).allMatch(index -> intakeByIndex.get(index).replica().listCopies().stream().anyMatch(GroupCopyProgress::getIsComplete)));
+        publishTopology(state.setEpoch(state.getEpoch() + 1).setGroups(0, GroupChanges.completeChange(state.getGroups(0))));
+        runFor(Duration.ofMillis(100));
+    }
+
+    void publishTopology(ClusterState.Builder state) {
+        topology = new Topology(state.build());
+        components.forEach(component -> component.onTopology(topology));
+        intakeByIndex.values().stream()
+                .filter(intake -> !intake.node().getLoop().isStopped())
+                .forEach(intake -> intake.replica().onTopology(topology));
+    }
+
+    Instant getTime() {
+        return Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).plusNanos(scheduler.nanoTime());
+    }
+
+    Scan createScan(int groupId, String parcel) {
+        return Scan.builder(getId(4 * groupId), "1", getTime(), parcel).build();
+    }
+
+    Decisions createDecisions(Decisions.QueryType type, List<Scan> scans, RuleMatcher.Match match) {
+        List<Decisions.Decision> items = scans.stream()
+                .map(scan -> new Decisions.Decision(ScanCodec.encode(scan), Arrays.asList(412, null), match))
+                .toList();
+        return new Decisions(++queryCount, type, SNAPSHOT, scans.size(), 300L * scans.size(), items);
+    }
+
+    /** Records the verdicts as a coordinator does, and returns whether they may be sent. */
+    boolean tryRecord(Decisions decisions) {
+        var outcome = new CompletableFuture<Boolean>();
+        if (log.tryRecordNow(decisions)) {
+            return true;
+        }
+        log.recordInBackground(decisions, () -> outcome.complete(true), _ -> outcome.complete(false));
+        return await(outcome);
+    }
+
+    void recordScreen(String parcel) {
+        assertThat(tryRecord(createDecisions(Decisions.QueryType.SCREEN, List.of(createScan(0, parcel)), RuleMatcher.Match.CLEAR))).isTrue();
+    }
+
+    void storeScan(Scan scan) {
+        var outcome = new CompletableFuture<Boolean>();
+        writer.write(List.of(EncodedScan.of(scan)), SECONDS.toNanos(5), failure -> outcome.complete(failure == null));
+        writer.flush();
+        assertThat(await(outcome)).isTrue();
+    }
+
+    ParcelHistory findParcel(String parcel) {
+        return findParcel(parcel, null);
+    }
+
+    ParcelHistory findParcel(String parcel, Instant from) {
+        DecisionsRequest.Builder request = DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true);
+        if (from != null) {
+            request.setFrom(ScanCodec.encodeTime(from));
+        }
+        return DecisionCodec.decodeParcel(call(AdminRequest.newBuilder().setDecisions(request)).getDecisions().getReportsList(), from);
+    }
+
+    DecisionPage readPage(DecisionFeedRequest request) {
+        return DecisionCodec.decodePage(call(AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request))).getFeed());
+    }
+
+    /** Returns the pages from {@code cursor} as one, up to a time at which every record so far has its final feed time. */
+    DecisionPage readFeed(String cursor) {
+        return readFeed(DecisionFeedRequest.fromStart().withCursor(cursor), getTime().plusSeconds(10));
+    }
+
+    DecisionPage readFeed(DecisionFeedRequest request, Instant endTime) {
+        List<Decision> decisions = new ArrayList<>();
+        List<DecisionHistory.Gap> gaps = new ArrayList<>();
+        for (DecisionFeedRequest next = request.withMaxWait(Duration.ofSeconds(1)); ; ) {
+            DecisionPage page = readPage(next);
+            decisions.addAll(page.decisions());
+            gaps.addAll(page.gaps());
+            if (page.position().isAfter(endTime)) {
+                return new DecisionPage(decisions, gaps, page.cursor(), page.position());
+            }
+            assertThat(getTime()).as("the time while the feed is at %s", page.position()).isBefore(endTime.plusSeconds(60));
+            next = next.withCursor(page.cursor());
+        }
+    }
+
+    double getMetric(String name) {
+        return coordinator.getContext().metrics().takeSnapshot().get(name);
+    }
+
+    void runFor(Duration duration) {
+        scheduler.runFor(duration);
+    }
+
+    void waitUntilReady() {
+        waitUntil(() -> intakeByIndex.values().stream()
+                .allMatch(intake -> intake.node().getLoop().isStopped() || intake.replica().getUnreadyReason() == null));
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        scheduler.runUntil(condition, Duration.ofSeconds(60));
+    }
+
+    private AdminResponse call(AdminRequest.Builder request) {
+        var response = new CompletableFuture<AdminResponse>();
+        history.handle(
+                request.build(),
+                TokenGrant.getDefaultInstance(),
+                SECONDS.toNanos(10),
+                response::complete,
+                failure -> response.completeExceptionally(Failures.toException(failure)));
+        return await(response);
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        waitUntil(future::isDone);
+        return future.join();
+    }
+}
