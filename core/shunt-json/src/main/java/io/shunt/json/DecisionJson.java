@@ -30,6 +30,7 @@ public final class DecisionJson {
     public static void writePageFields(JsonGenerator json, DecisionPage page) {
         json.writeStringProperty("cursor", page.cursor());
         writeTime(json, "position", page.position());
+json.writeBooleanProperty("caught_up", page.isCaughtUp());
         writeGaps(json, page.gaps());
     }
 

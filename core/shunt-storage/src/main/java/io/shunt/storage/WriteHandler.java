@@ -122,14 +122,12 @@ final class WriteHandler {
     private boolean admitDecisionRow(
             GroupReplica replica, byte[] rows, int offset, TimeRange acceptedRange, WriteAck.Builder ack) {
         long feedNanos = Rows.getEpochNanos(rows, offset);
-        boolean isAccepted = RetentionWindow.contains(acceptedRange, feedNanos);
+        boolean isAccepted = RetentionWindow.contains(acceptedRange, feedNanos) && store.feedHorizon.tryAdvanceClock(feedNanos);
         boolean counts = DecisionRows.isFence(rows, offset)
                 ? store.feedHorizon.tryFence(feedNanos)
                 : isAccepted && replica.knowsFeedHorizon() && feedNanos >= store.feedHorizon.getNanos();
         if (!counts) {
-            ack.addRefusedFeedNanos(feedNanos)
-                    .setOpenFeedRange(acceptedRange.toBuilder()
-                            .setFromNanos(Math.max(acceptedRange.getFromNanos(), store.feedHorizon.getNanos())));
+            ack.addRefusedFeedNanos(feedNanos);
         }
         return isAccepted && DecisionRows.hasDecisions(rows, offset);
     }
@@ -176,7 +174,7 @@ final class WriteHandler {
 
     void sendReplies() {
         replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setWriteReply(reply))
+                .setStorage(StorageMessage.newBuilder().setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos())))
                 .build()));
         replyByWriter.clear();
     }

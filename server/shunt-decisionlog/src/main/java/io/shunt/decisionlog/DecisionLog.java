@@ -45,7 +45,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
     private final EventLoop loop;
     private final Spool spool;
     private final Consumer<LongConsumer> pinRuleVersion;
-    private final FeedClock clock;
+    
     private final SpoolFiles files;
     private final BackgroundWrites backgroundWrites;
     private final FrameEncoder encoder = new FrameEncoder();
@@ -56,11 +56,11 @@ public final class DecisionLog implements Component, DecisionRecorder {
     private Cancellable timer = () -> {};
 
     /** The writer must get each topology before this component. {@code pinRuleVersion} passes the active version, or 0, to its argument. */
-    public DecisionLog(NodeContext context, Spool spool, QuorumWriter writer, Consumer<LongConsumer> pinRuleVersion) {
+    public DecisionLog(NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock, Consumer<LongConsumer> pinRuleVersion) {
         this.loop = context.loop();
         this.spool = spool;
         this.pinRuleVersion = pinRuleVersion;
-        clock = new FeedClock(loop);
+        
         files = new SpoolFiles(context, spool, writer, clock);
         backgroundWrites = new BackgroundWrites(loop, spool, files);
         recordCounter = context.metrics().getCounter("decision_log_records_total");
@@ -95,19 +95,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
         files.getShipper().setTopology(topology);
     }
 
-    @Override
-    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        if (envelope.hasStorage()) {
-            for (WriteAck ack : envelope.getStorage().getWriteReply().getAcksList()) {
-                if (ack.hasOpenFeedRange()) {
-                    clock.recordRefusal(ack.getOpenFeedRange());
-                }
-            }
-        }
-    }
-
-    @Override
-    public boolean tryRecordNow(Decisions decisions) {
+    @Override public boolean tryRecordNow(Decisions decisions) {
         if (decisions.sizeBytes() > MAX_INLINE_BYTES) {
             return false;
         }

@@ -92,6 +92,8 @@ final class Shipper {
     private int lastGroupId = ANY_GROUP_ID;
     private long byteCount;
     private boolean isTimerScheduled;
+/** Gives the rows of one instant different times, so that a page of the feed can end between them. */
+private int rowCount;
 
     /** {@code onProgress} runs when {@link #canTakeBacklog} may have become true. */
     Shipper(NodeContext context, QuorumWriter writer, FeedClock clock, Runnable onProgress) {
@@ -246,16 +248,11 @@ final class Shipper {
     private void writeRow(ReplicaGroup group, long keyLow, ByteString payload, long timeoutNanos, Consumer<Boolean> onOutcome) {
         var row = new EncodedScan(
                 group.getStations(0),
-                Instant.EPOCH.plusNanos(clock.createFeedNanos()),
+                Instant.EPOCH.plusNanos(clock.getFeedNanos(group) + (rowCount++ & 0xFFFF)),
                 new RowKey(loop.random().nextLong(), keyLow),
                 payload);
         // The writer may be in the middle of its own step.
-        writer.writeDecisionRow(row, timeoutNanos, failure -> loop.execute(() -> {
-            if (failure != null) {
-                clock.recordFailure();
-            }
-            onOutcome.accept(failure == null);
-        }));
+        writer.writeDecisionRow(row, timeoutNanos, failure -> loop.execute(() -> onOutcome.accept(failure == null)));
     }
 
     private void finishWrite(Row row, int groupId, boolean isConfirmed) {

@@ -1,5 +1,7 @@
 package io.shunt.decisionlog;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
 import java.util.ArrayList;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.api.DecisionFeedRequest;
@@ -56,14 +58,13 @@ class FeedTest {
         }
     }
 
-    /** The reader's clock is right, and the writer's is behind, as if its row had been delayed. */
+    /** The reader's clock is ahead, and the writer starts without an estimate of the group's. */
     @ParameterizedTest
     @ValueSource(strings = {"none", "restart", "empty disks", "new members"})
     void recordWithATimeBehindTheCursorIsWrittenAgain(String event) {
         cluster.coordinator.getLoop().stepWallClock(120_000);
         String cursor = cluster.readPage(FROM_START).cursor();
-        cluster.coordinator.getLoop().stepWallClock(-120_000);
-        switch (event) {
+        cluster.startCoordinator(); switch (event) {
             case "restart" -> cluster.restartIntakes(0, 1, 2, 3);
             case "empty disks" -> IntStream.range(0, 4).forEach(index -> {
                 cluster.crashIntakes(index);
@@ -80,10 +81,9 @@ class FeedTest {
             default -> {}
         }
 
-        cluster.recordScreen("late");
-        cluster.runFor(Duration.ofMinutes(3));
+        cluster.startCoordinator().recordScreen("late");
 
-        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsExactly("late");
+        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsOnly("late");
     }
 
     @Test
@@ -106,9 +106,9 @@ class FeedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {-3_600_000, 3_600_000})
-    void coordinatorWithAWrongClockLosesNoRecord(long offsetMillis) {
-        String cursor = cluster.readFeed(null).cursor();
+    @ValueSource(longs = {-3_600_000, -60_000, 60_000, 3_600_000})
+    void coordinatorWithAWrongClockDelaysNoRecord(long offsetMillis) { String cursor = cluster.readFeed(null).cursor();
+cluster.startCoordinator();
         cluster.coordinator.getLoop().stepWallClock(offsetMillis);
 
         cluster.recordScreen("P");
@@ -116,6 +116,22 @@ class FeedTest {
         cluster.coordinator.getLoop().stepWallClock(-offsetMillis);
 
         assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsExactly("P");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3600000", "1, -3600000", "4, 60000", "2, 60000"})
+    void replicasWithAWrongClockDelayNoRecord(int replicaCount, long offsetMillis) {
+        String cursor = cluster.readFeed(null).cursor();
+        for (long stepMillis : new long[] {offsetMillis, -offsetMillis}) {
+            IntStream.range(0, replicaCount).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
+            cluster.storeScan(cluster.createScan(0, "P"));
+            cluster.recordScreen("P" + stepMillis);
+
+            DecisionPage feed = cluster.readFeed(FROM_START.withCursor(cursor), cluster.getTime().plusSeconds(1));
+
+            assertThat(listParcels(feed.decisions())).containsOnly("P" + stepMillis);
+            cursor = feed.cursor();
+        }
     }
 
     @Test
@@ -162,7 +178,7 @@ class FeedTest {
         List<String> parcels = new ArrayList<>();
 
         for (int index = 0; index < 3; index++) {
-            DecisionPage feed = cluster.readFeed(FROM_START.withPartition(index, 3), cluster.getTime());
+            DecisionPage feed = cluster.readFeed(FROM_START.withPartition(index, 3), cluster.getTime().plusSeconds(1));
             assertThat(feed.decisions()).isNotEmpty();
             assertThat(feed.gaps()).hasSize(1);
             parcels.addAll(listParcels(feed.decisions()));

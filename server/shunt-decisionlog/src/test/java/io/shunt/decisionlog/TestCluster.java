@@ -126,9 +126,10 @@ final class TestCluster {
         NodeContext context = coordinator.getContext();
         TopologyPinner pinner = onPinned -> context.loop().execute(onPinned);
         writer = new QuorumWriter(context, pinner);
+var clock = new FeedClock(context.loop());
         try {
             Spool spool = spoolFactory.openSpool(context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000));
-            log = new DecisionLog(context, spool, writer, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
+            log = new DecisionLog(context, spool, writer, clock, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -136,9 +137,9 @@ final class TestCluster {
         AdminHandler admin = (request, _, _, onResponse, _) -> onResponse.accept(AdminResponse.newBuilder()
                 .setDecisions(DecisionReports.newBuilder().addReports(local.pollSearch(request.getDecisions())))
                 .build());
-        history = new HistoryService(context, admin, writer, pinner);
+        history = new HistoryService(context, admin, writer, clock, pinner);
         components = List.of(writer, log, history);
-        coordinator.start(topology, writer, log, history);
+        coordinator.start(topology, writer, clock, log, history);
         runFor(Duration.ofMillis(10));
         ruleVersion = SNAPSHOT.ruleVersion();
         return this;
@@ -163,7 +164,9 @@ final class TestCluster {
         node.start(topology, replica);
     }
 
-    MemoryDisk getDisk(int index) {
+    void stepIntakeClock(int index, long millis) { intakeByIndex.get(index).node().getLoop().stepWallClock(millis); }
+
+MemoryDisk getDisk(int index) {
         return intakeByIndex.get(index).disk();
     }
 
@@ -264,9 +267,8 @@ final class TestCluster {
             DecisionPage page = readPage(next);
             decisions.addAll(page.decisions());
             gaps.addAll(page.gaps());
-            if (page.position().isAfter(endTime)) {
-                return new DecisionPage(decisions, gaps, page.cursor(), page.position());
-            }
+            if (page.isCaughtUp() && getTime().isAfter(endTime)) {
+                return new DecisionPage(decisions, gaps, page.cursor(), page.position(), true); }
             assertThat(getTime()).as("the time while the feed is at %s", page.position()).isBefore(endTime.plusSeconds(60));
             next = next.withCursor(page.cursor());
         }

@@ -1,5 +1,7 @@
 package io.shunt.node;
 
+import io.shunt.decisionlog.FeedClock;
+
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.decisionlog.history.HistoryService;
@@ -166,11 +168,12 @@ public final class NodeAssembly implements Component {
                 clusterFile.config().policy(), clusterFile.config().tuning());
         long reuseCacheBytes =
                 Math.min((long) (clusterFile.config().reuseCacheMib() * (1 << 20)), resources.getMaxHeapBytes() / 8);
-        Spool spool = resources.openDecisionSpool(context);
-        DecisionLog decisionLog = spool == null ? null : add(new DecisionLog(context, spool, writer, onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
+        var feedClock = add(new FeedClock(context.loop()));
+Spool spool = resources.openDecisionSpool(context);
+        DecisionLog decisionLog = spool == null ? null : add(new DecisionLog(context, spool, writer, feedClock, onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
         boolean isFirstLoop = LoopIds.getLoopIndex(context.nodeId()) == 0;
         admin.setDecisionSource(new LocalDecisions(context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
-        var history = add(new HistoryService(context, admin, writer, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+        var history = add(new HistoryService(context, admin, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         Coordinator coordinator = add(new Coordinator(
                 context,
                 policy,

@@ -52,7 +52,7 @@ class DecisionCheckerTest {
         var row = new ResultRow(new RowKey(1, 2), "intake-0", "1", "P", Verdict.CLEAR, List.of(), Map.of());
         var checker = new DecisionChecker();
         checker.addResult("screen", new QueryResult("ff", 8, 1, 0, Map.of(), Map.of(), List.of(row), null), TIME, TIME.plusMillis(50));
-        checker.addPage(new DecisionPage(decisions, gaps, "", TIME));
+        checker.addPage(new DecisionPage(decisions, gaps, "", TIME, true));
         return checker.finish(losses);
     }
 

@@ -1,5 +1,7 @@
 package io.shunt.simulator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.workload.load.Caller;
 import java.time.temporal.ChronoUnit;
@@ -34,7 +36,8 @@ final class FeedDriver {
     private final VirtualScheduler scheduler;
     private final DecisionChecker checker = new DecisionChecker();
     private DecisionFeedRequest request = DecisionFeedRequest.fromStart().withMaxWait(Duration.ofMillis(500));
-    private Instant position = Instant.EPOCH;
+    /** When the last request that reached the end of the feed was sent. */
+private long caughtUpNanos;
 
     FeedDriver(SimulatedCluster cluster, VirtualScheduler scheduler) {
         this.cluster = cluster;
@@ -80,26 +83,26 @@ final class FeedDriver {
                 && cluster.getMachines().stream().anyMatch(machine -> machine.readGauge("decision_log_backlog_bytes") > 0)) {
             scheduler.runFor(Duration.ofSeconds(1));
         }
-        // After a replica's restart, feed times can be ahead by its lease.
-        Instant endTime = toTime(scheduler.nanoTime()).plusSeconds(5);
-        boolean hasCaughtUp = scheduler.runUntil(() -> position.isAfter(endTime), endNanos);
+        long confirmedNanos = scheduler.nanoTime();
+        boolean hasCaughtUp = scheduler.runUntil(() -> caughtUpNanos > confirmedNanos + SECONDS.toNanos(1), endNanos);
         Map<String, List<Instant>> lossTimesByCoordinator = new HashMap<>();
         cluster.getMachines().forEach(machine -> lossTimesByCoordinator.put(
                 machine.getNode().id(), machine.getSpoolLossNanos().stream().map(FeedDriver::toTime).toList()));
         return hasCaughtUp
                 ? checker.finish(lossTimesByCoordinator).stream().map(Violation::toString).toList()
-                : List.of("liveness: the feed stays at position=" + position + " after the faults ended");
+                : List.of("liveness: the feed has not caught up after the faults ended");
     }
 
     /** The client's own method decodes on another thread. */
     private void readPage(SimulatedCluster.Client client) {
         AdminRequest message = AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request)).build();
-        var _ = WireClient.of(client.api()).callAdmin(message, TIMEOUT).whenComplete((response, failure) -> {
+        long sentNanos = scheduler.nanoTime();
+var _ = WireClient.of(client.api()).callAdmin(message, TIMEOUT).whenComplete((response, failure) -> {
             if (failure == null) {
                 DecisionPage page = DecisionCodec.decodePage(response.getFeed());
                 checker.addPage(page);
                 request = request.withCursor(page.cursor());
-                position = page.position();
+                caughtUpNanos = page.isCaughtUp() ? sentNanos : caughtUpNanos;
             }
             client.loop().schedule(MILLISECONDS.toNanos(100), () -> readPage(client));
         });

@@ -36,8 +36,8 @@ public final class FollowCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration STALL_WARNING_INTERVAL = Duration.ofSeconds(30);
-    /** A record gets its feed time within this long after its verdict, while its replicas can be reached. */
-    private static final Duration SHIPPING_DELAY = Duration.ofMillis(300);
+    /** A record is in the feed within this long after its verdict, while its replicas can be reached. */
+private static final Duration FEED_LAG = Duration.ofSeconds(1);
 
     private static final Set<ErrorCode> TRANSIENT_CODES = EnumSet.of(
             ErrorCode.CATALOG_UNAVAILABLE, ErrorCode.INPUT_UNAVAILABLE, ErrorCode.DEADLINE_EXCEEDED, ErrorCode.OVERLOADED);
@@ -93,7 +93,7 @@ public final class FollowCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--rotate-mib=%d and --rotate-s=%d, expected at least 1".formatted(rotateMib, rotateSeconds));
         }
         DecisionFeedRequest request = DecisionFeedRequest.fromStart()
-                .withMaxWait(MAX_WAIT)
+                .withMaxWait(endsAtStartTime ? Duration.ZERO : MAX_WAIT)
                 .withVerdicts(Set.copyOf(verdicts))
                 .withPartition(partition)
                 .withConsumer(consumer == null && outputDirectory != null ? "archive" : consumer);
@@ -109,12 +109,14 @@ public final class FollowCommand implements Callable<Integer> {
 
     /** Reads the next page while it writes the current one. */
     private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink) throws IOException, InterruptedException {
-        Instant endTime = endsAtStartTime ? Instant.now().plus(SHIPPING_DELAY) : Instant.MAX;
+        if (endsAtStartTime) {
+            Thread.sleep(FEED_LAG);
+        }
         Instant position = Instant.MIN;
         long progressNanos = System.nanoTime();
         DecisionFeedRequest request = firstRequest;
         CompletableFuture<DecisionPage> nextPage = client.readDecisionFeed(request, TIMEOUT);
-        while (position.isBefore(endTime)) {
+        while (true) {
             DecisionPage page = awaitPage(nextPage);
             request = page == null ? request : request.withCursor(page.cursor());
             nextPage = client.readDecisionFeed(request, TIMEOUT);
@@ -123,7 +125,8 @@ public final class FollowCommand implements Callable<Integer> {
             }
             sink.writePage(page);
             page.gaps().forEach(gap -> printWarning("the feed has a gap of %s: %s".formatted(gap.coordinator(), gap.reason())));
-            if (!page.position().equals(position)) {
+            if (endsAtStartTime && page.isCaughtUp()) { return; }
+if (!page.position().equals(position)) {
                 position = page.position();
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos >= STALL_WARNING_INTERVAL.toNanos()) {

@@ -76,7 +76,7 @@ class ArchiveSinkTest {
     }
 
     private static DecisionPage createPage(String name) {
-        return new DecisionPage(List.of(), List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)), name, Instant.EPOCH);
+        return new DecisionPage(List.of(), List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)), name, Instant.EPOCH, true);
     }
 
     private static String formatLine(String name) {

@@ -378,7 +378,7 @@ class CoordinatorAdminTest {
                         .setFrom(ScanCodec.encodeTime(Instant.ofEpochSecond(fromSecond))))
                 .build());
 
-        assertThat(DecisionCodec.mergeReports(response.getDecisions().getReportsList())
+        assertThat(DecisionCodec.mergeReports(response.getDecisions().getReportsList(), null)
                         .gaps())
                 .filteredOn(gap -> gap.coordinator().equals("coordinator-1"))
                 .hasSize(expectedGapCount);

@@ -122,7 +122,7 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
         response.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
         return new DecisionPage(
-                List.copyOf(decisions), List.copyOf(gaps), response.getCursor(), Instant.EPOCH.plusNanos(response.getPositionNanos()));
+                List.copyOf(decisions), List.copyOf(gaps), response.getCursor(), Instant.EPOCH.plusNanos(response.getPositionNanos()), response.getIsCaughtUp());
     }
 
     private static DecisionHistory.Gap decodeGap(String source, DecisionGap gap) {

@@ -1,5 +1,7 @@
 package io.shunt.storage.store;
 
+import io.shunt.protocol.runtime.EventLoop;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -7,8 +9,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.storage.retention.RetentionWindow;
 
 /**
- * The feed time before which readers may have listed this node's decision rows. An acknowledgement of an earlier row does not
+ * This node's feed clock, and its <em>horizon</em>: the feed time before which readers may have listed this node's decision rows. An acknowledgement of an earlier row does not
  * count, so its coordinator writes it again with a later time, and no reader passes a confirmed row.
+ *
+ * <p>The feed clock follows the wall clock, but is never behind a row or the horizon. While it is ahead, it runs a tenth slower.
+ * Coordinators take their feed times from it, so a wrong clock delays no record.
  *
  * <p>The horizon is not saved. A <em>lease</em> is: a time that no acknowledged fence exceeds. A replica that starts or joins takes its
  * own lease and those of its peers as its horizon. See journal/decisions/decision-feed.md.
@@ -18,12 +23,18 @@ public final class FeedHorizon {
     public static final long MAX_LEAD_NANOS = MINUTES.toNanos(10);
 
     private static final long LEASE_NANOS = SECONDS.toNanos(4);
+/** The time that a row has on its way here. */
+private static final long CLOCK_MARGIN_NANOS = MILLISECONDS.toNanos(250);
 
-    private final DurableState state;
+    private final EventLoop loop;
+private final DurableState state;
     private final RetentionWindow window;
     private long horizonNanos;
+private long clockNanos;
+private long clockReadNanos;
 
-    FeedHorizon(DurableState state, RetentionWindow window) {
+    FeedHorizon(EventLoop loop, DurableState state, RetentionWindow window) {
+this.loop = loop;
         this.state = state;
         this.window = window;
     }
@@ -40,13 +51,30 @@ public final class FeedHorizon {
         return horizonNanos;
     }
 
+    public long getClockNanos() {
+        long elapsedNanos = loop.nanoTime() - clockReadNanos;
+        long presentNanos = getPresentNanos();
+        clockReadNanos += elapsedNanos;
+        clockNanos = clockNanos > presentNanos + MAX_LEAD_NANOS ? 0 : clockNanos + elapsedNanos - elapsedNanos / 10;
+        clockNanos = Math.max(clockNanos, Math.max(presentNanos, getNanos() + CLOCK_MARGIN_NANOS));
+        return clockNanos;
+    }
+
+    /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
+    public boolean tryAdvanceClock(long feedNanos) {
+        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS / 2) {
+            return false;
+        }
+        clockNanos = Math.max(getClockNanos(), feedNanos);
+        return true;
+    }
+
     public long getLeaseNanos() {
         return state.feedLeaseNanos;
     }
 
     /** Raises the horizon for a read, and returns false if {@code feedNanos} is too far ahead of this node's clock. */
-    public boolean tryRaise(long feedNanos) {
-        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS / 2) {
+    public boolean tryRaise(long feedNanos) { if (!tryAdvanceClock(feedNanos)) {
             return false;
         }
         horizonNanos = Math.max(getNanos(), feedNanos);
@@ -80,6 +108,6 @@ public final class FeedHorizon {
     }
 
     private long getPresentNanos() {
-        return window.getRange().getToNanos() - MILLISECONDS.toNanos(RetentionWindow.MAX_FUTURE_MILLIS);
+        return MILLISECONDS.toNanos(Math.max(loop.wallTimeMillis(), window.getSteadyMillis()));
     }
 }

@@ -145,7 +145,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         Metrics metrics = context.metrics();
         this.damage = new SegmentDamage(state, metrics);
         this.mergePermits = new MergePermits(loop);
-        this.feedHorizon = new FeedHorizon(state, window);
+        this.feedHorizon = new FeedHorizon(loop, state, window);
         this.freeSpace = new FreeSpace(disk, readExecutor);
         this.retiredSegments = new RetiredSegments(this, disk, readExecutor);
         metrics.registerGauge("storage_rows", index::getRowCount);
@@ -500,6 +500,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         }
         segments.put(segment.id, segment);
         index.apply(delta, state.getWatermarkSecond(), /* loaded= */ true);
+        segment.extents.getExtents().stream().filter(Extent::hasDecisions).forEach(extent -> feedHorizon.tryAdvanceClock(extent.maxNanos));
         listener.onStationsChanged(segment.stations);
         unloadedSegmentIds.removeFirst();
         loadNextSegment();

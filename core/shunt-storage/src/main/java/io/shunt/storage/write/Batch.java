@@ -141,7 +141,7 @@ final class Batch {
         if (ack.hasAcceptedRange()) {
             parts.forEach(part -> recordRefusal(part, replicaIndex, ack.getAcceptedRange(), nowNanos));
         }
-        if (ack.hasOpenFeedRange()) {
+        if (ack.getRefusedFeedNanosCount() > 0) {
             parts.stream()
                     .filter(part ->
                             part.hasFeedTime && ack.getRefusedFeedNanosList().contains(part.minEpochNanos))

@@ -1,5 +1,7 @@
 package io.shunt.decisionlog.history;
 
+import io.shunt.decisionlog.FeedClock;
+
 import java.util.OptionalLong;
 
 import java.util.ArrayList;
@@ -32,22 +34,23 @@ final class FeedFences {
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
     private static final class Fence {
-        final long feedNanos;
+        
         final long startNanos;
         final List<Consumer<OptionalLong>> waiters = new ArrayList<>();
         @Nullable OptionalLong outcome;
 
-        Fence(long feedNanos, long startNanos) {
-            this.feedNanos = feedNanos;
+        Fence(long startNanos) {
             this.startNanos = startNanos;
         }
     }
 
     private final EventLoop loop;
     private final QuorumWriter writer;
+private final FeedClock clock;
     private final Map<Integer, Fence> fenceByGroupId = new HashMap<>();
 
-    FeedFences(EventLoop loop, QuorumWriter writer) {
+    FeedFences(EventLoop loop, QuorumWriter writer, FeedClock clock) {
+this.clock = clock;
         this.loop = loop;
         this.writer = writer;
     }
@@ -56,7 +59,7 @@ final class FeedFences {
     void closeGroup(ReplicaGroup group, Consumer<OptionalLong> onOutcome) {
         Fence fence = fenceByGroupId.get(group.getId());
         if (fence == null || (fence.outcome != null && loop.nanoTime() - fence.startNanos >= INTERVAL_NANOS)) {
-            fence = new Fence(MILLISECONDS.toNanos(loop.wallTimeMillis()) - LAG_NANOS, loop.nanoTime());
+            fence = new Fence(loop.nanoTime());
             fenceByGroupId.put(group.getId(), fence);
             writeFence(group, fence);
         }
@@ -69,15 +72,18 @@ final class FeedFences {
 
     /** A replica refuses a fence until it has saved a lease for it. */
     private void writeFence(ReplicaGroup group, Fence fence) {
-        var row = new EncodedScan(
-                group.getStations(0), Instant.EPOCH.plusNanos(fence.feedNanos), new RowKey(0, 0), DecisionRows.FENCE_PAYLOAD);
+        long feedNanos = clock.getFeedNanos(group) - LAG_NANOS;
+var row = new EncodedScan(
+                group.getStations(0), Instant.EPOCH.plusNanos(feedNanos), new RowKey(0, 0), DecisionRows.FENCE_PAYLOAD);
         long endNanos = fence.startNanos + TIMEOUT_NANOS;
         writer.writeDecisionRow(row, endNanos - loop.nanoTime(), failure -> loop.execute(() -> {
-            if (failure != null && loop.nanoTime() + RETRY_NANOS < endNanos) {
+            // The replies may have corrected the estimate of the group's clock.
+            boolean isOutdated = clock.getFeedNanos(group) - feedNanos > 2 * LAG_NANOS + loop.nanoTime() - fence.startNanos;
+            if ((failure != null || isOutdated) && loop.nanoTime() + RETRY_NANOS < endNanos) {
                 loop.schedule(RETRY_NANOS, () -> writeFence(group, fence));
                 return;
             }
-            OptionalLong outcome = failure == null ? OptionalLong.of(fence.feedNanos) : OptionalLong.empty();
+            OptionalLong outcome = failure == null ? OptionalLong.of(feedNanos) : OptionalLong.empty();
             fence.outcome = outcome;
             fence.waiters.forEach(waiter -> waiter.accept(outcome));
             fence.waiters.clear();

@@ -55,6 +55,8 @@ final class FeedPoll {
     private boolean hasReadGroup;
     /** Some group's page of this round ended before its fence. */
     private boolean hasMore;
+private int caughtUpCount;
+private int groupCount;
 
     /** {@code onFinished} gets null if no group could be read. */
     FeedPoll(
@@ -93,6 +95,8 @@ final class FeedPoll {
                 .toList();
         hasReadGroup |= groups.isEmpty();
         hasMore = false;
+caughtUpCount = 0;
+groupCount = groups.size();
         pendingCount = groups.size() + 1;
         int maxBytes = Math.max(MIN_GROUP_PAGE_BYTES, MAX_PAGE_BYTES / pendingCount);
         groups.forEach(group -> fences.closeGroup(group, closedNanos -> {
@@ -129,6 +133,7 @@ final class FeedPoll {
             fromNanos = 0;
         }
         if (fromNanos >= closedNanos) {
+caughtUpCount++;
             hasReadGroup = true;
             finishGroup();
             return;
@@ -169,6 +174,7 @@ final class FeedPoll {
         cursor.putPositionNanosByGroupId(group.getId(), endNanos);
         hasReadGroup = true;
         hasMore |= endNanos < query.getToNanos();
+caughtUpCount += endNanos < query.getToNanos() ? 0 : 1;
     }
 
     private void addGap(String source, @Nullable Instant from, @Nullable Instant to, String reason) {
@@ -193,7 +199,7 @@ final class FeedPoll {
             boolean hasUnreadGroup = topology.getState().getGroupsList().stream()
                     .anyMatch(group -> !topology.isGroupEmpty(group.getId()) && !cursor.containsPositionNanosByGroupId(group.getId()));
             onFinished.accept(response.setCursor(FeedCursors.encode(cursor.build()))
-                    .setPositionNanos(hasUnreadGroup ? 0 : getPositionNanos())
+                    .setIsCaughtUp(caughtUpCount == groupCount).setPositionNanos(hasUnreadGroup ? 0 : getPositionNanos())
                     .build());
         }
     }

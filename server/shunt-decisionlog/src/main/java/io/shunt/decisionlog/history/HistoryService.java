@@ -1,5 +1,7 @@
 package io.shunt.decisionlog.history;
 
+import io.shunt.decisionlog.FeedClock;
+
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
@@ -47,13 +49,13 @@ public final class HistoryService implements Component, AdminHandler {
     private int pollCount;
 
     /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
-    public HistoryService(NodeContext context, AdminHandler admin, QuorumWriter writer, TopologyPinner pinner) {
+    public HistoryService(NodeContext context, AdminHandler admin, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
         this.context = context;
         this.loop = context.loop();
         this.admin = admin;
         this.pinner = pinner;
         reader = new GroupReader(context);
-        fences = new FeedFences(loop, writer);
+        fences = new FeedFences(loop, writer, clock);
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
             context.metrics().registerGauge("retention_seconds", () -> topology.getState().getRetentionMillis() / 1e3);
         }
