@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param matchingVersion the version of text and code matching that gave the verdict
  * @param scores in the order of the cluster's scorers
  * @param scorerDigest null in a log of format 1
+ * @param omittedRuleCount the matching rules after the first million characters of ids, which {@code match} omits
  */
 public record Decision(
         String decisionId,
@@ -27,4 +28,9 @@ public record Decision(
         RuleMatcher.Match match,
         Map<String, Integer> scores,
         @Nullable String scorerDigest,
-        Scan scan) {}
+        Scan scan, int omittedRuleCount) {
+    /** Creates a decision that lists every matching rule. */
+    public Decision(String decisionId, String coordinator, String type, Instant at, String queryId, long ruleVersion, int matchingVersion, RuleMatcher.Match match, Map<String, Integer> scores, @Nullable String scorerDigest, Scan scan) {
+        this(decisionId, coordinator, type, at, queryId, ruleVersion, matchingVersion, match, scores, scorerDigest, scan, 0);
+    }
+}

@@ -69,6 +69,15 @@ json.writeBooleanProperty("caught_up", page.isCaughtUp());
         json.writeStringProperty(
                 "verdict", ResultJson.formatVerdict(decision.match().verdict()));
         JsonOutput.writeStrings(json, "rule_ids", decision.match().ruleIds());
+        if (decision.omittedRuleCount() > 0) {
+            json.writeNumberProperty("omitted_rule_count", decision.omittedRuleCount());
+        }
+        if (!decision.match().shadowRuleIds().isEmpty()) {
+            JsonOutput.writeStrings(json, "shadow_rule_ids", decision.match().shadowRuleIds());
+        }
+        if (decision.match().isShadowTruncated()) {
+            json.writeBooleanProperty("shadow_truncated", true);
+        }
         json.writeObjectPropertyStart("scores");
         decision.scores().forEach((scorer, score) -> json.writeNumberProperty(scorer, score.intValue()));
         json.writeEndObject();

@@ -174,7 +174,7 @@ final class WriteHandler {
 
     void sendReplies() {
         replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos())))
+                .setStorage(StorageMessage.newBuilder().setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos()).setWallTimeNanos(store.feedHorizon.getPresentNanos())))
                 .build()));
         replyByWriter.clear();
     }

@@ -1,60 +1,85 @@
 package io.shunt.decisionlog;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.storage.store.FeedHorizon;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.protocol.wire.WriteReply;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Estimates the feed time of each replica group from its members' replies. So the order of the feed depends on no coordinator's
- * wall clock, which only stands in until the first reply.
+ * Chooses the feed times of one event loop. They follow its wall clock, within the bounds that a group's members have reported. No
+ * replica's wall clock can advance them, so only a coordinator and a write quorum that are wrong together can put a row in the future.
  */
 public final class FeedClock implements Component {
     /** A member whose last reply is so much older than another's may be down. */
     private static final long MAX_AGE_DIFFERENCE_NANOS = SECONDS.toNanos(1);
-    /** An estimate stays behind by up to this, so that it does not keep a clock ahead which is slowing down. */
-    private static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(50);
 
-    private record Sample(long feedNanos, long receivedNanos) {}
+    private record Sample(long feedClockNanos, long wallTimeNanos, long receivedNanos) {}
 
     private final EventLoop loop;
+    private final RetentionWindow window;
     private final Map<String, Sample> sampleByNodeId = new HashMap<>();
 
     public FeedClock(EventLoop loop) {
         this.loop = loop;
+        this.window = new RetentionWindow(loop);
     }
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        long feedNanos = envelope.getStorage().getWriteReply().getFeedClockNanos();
-        if (feedNanos != 0) {
-            sampleByNodeId.put(sender.getId(), new Sample(feedNanos, loop.nanoTime() - delayNanos));
+        if (envelope.getStorage().hasWriteReply()) {
+            WriteReply reply = envelope.getStorage().getWriteReply();
+            sampleByNodeId.put(sender.getId(), new Sample(reply.getFeedClockNanos(), reply.getWallTimeNanos(), loop.nanoTime() - delayNanos));
         }
     }
 
-    /** Returns the earliest time that no member of some write quorum is ahead of. */
+    /** Returns a time that a write quorum of the group should accept. */
     public long getFeedNanos(ReplicaGroup group) {
+        long ownNanos = MILLISECONDS.toNanos(Math.max(loop.wallTimeMillis(), window.getSteadyMillis()));
+        List<Sample> samples = listRecentSamples(group);
+        if (samples.isEmpty()) {
+            return ownNanos;
+        }
+        long[] feedClocks = new long[samples.size()];
+        long[] wallClocks = new long[samples.size()];
+        for (int index = 0; index < samples.size(); index++) {
+            Sample sample = samples.get(index);
+            long ageNanos = loop.nanoTime() - sample.receivedNanos();
+            feedClocks[index] = sample.feedClockNanos() + ageNanos - ageNanos / 10;
+            wallClocks[index] = sample.wallTimeNanos() + ageNanos;
+        }
+        Arrays.sort(feedClocks);
+        Arrays.sort(wallClocks);
+        int quorum = Math.min(samples.size(), group.getWriteQuorum());
+        long groupNanos = wallClocks[samples.size() - quorum];
+        long presentNanos = ownNanos > groupNanos + FeedHorizon.MAX_LEAD_NANOS / 2 ? groupNanos : ownNanos;
+        // A feed clock that is far ahead of all wall clocks is left from a time when those were wrong.
+        boolean isValid = feedClocks[quorum - 1] <= Math.max(ownNanos, groupNanos) + 2 * FeedHorizon.MAX_LEAD_NANOS;
+        return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
+    }
+
+    private List<Sample> listRecentSamples(ReplicaGroup group) {
+        List<Sample> samples = new ArrayList<>(group.getReplicasCount());
         long latestNanos = 0;
         for (String nodeId : group.getReplicasList()) {
             Sample sample = sampleByNodeId.get(nodeId);
-            latestNanos = sample == null ? latestNanos : Math.max(latestNanos, sample.receivedNanos());
-        }
-        long[] estimates = new long[group.getReplicasCount()];
-        int count = 0;
-        for (String nodeId : group.getReplicasList()) {
-            Sample sample = sampleByNodeId.get(nodeId);
-            if (sample != null && latestNanos - sample.receivedNanos() < MAX_AGE_DIFFERENCE_NANOS) {
-                long ageNanos = loop.nanoTime() - sample.receivedNanos();
-                estimates[count++] = sample.feedNanos() + ageNanos - Math.min(ageNanos / 10, MAX_LAG_NANOS);
+            if (sample != null) {
+                samples.add(sample);
+                latestNanos = Math.max(latestNanos, sample.receivedNanos());
             }
         }
-        Arrays.sort(estimates, 0, count);
-        return count == 0 ? MILLISECONDS.toNanos(loop.wallTimeMillis()) : estimates[Math.min(count, group.getWriteQuorum()) - 1];
+        long minNanos = latestNanos - MAX_AGE_DIFFERENCE_NANOS;
+        samples.removeIf(sample -> sample.receivedNanos() < minNanos);
+        return samples;
     }
 }

@@ -107,10 +107,10 @@ private @Nullable Snapshot previousSnapshot;
     }
 
     private static RowDecision encodeMatch(RuleMatcher.Match match) {
-        if (match.equals(RuleMatcher.Match.CLEAR)) {
+        if (match.isEmpty()) {
             return RowDecision.getDefaultInstance();
         }
-        RowDecision.Builder row = RowDecision.newBuilder().setBlocked(match.verdict() == Verdict.BLOCK);
+        RowDecision.Builder row = RowDecision.newBuilder().setBlocked(match.verdict() == Verdict.BLOCK).addAllShadowRuleIds(match.shadowRuleIds()).setIsShadowTruncated(match.isShadowTruncated());
         int charCount = 0;
         for (Iterator<String> ids = match.ruleIds().iterator(); ids.hasNext() && charCount < MAX_RULE_ID_CHARS; ) {
             String ruleId = ids.next();

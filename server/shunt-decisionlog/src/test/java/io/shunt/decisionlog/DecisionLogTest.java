@@ -33,7 +33,7 @@ import io.shunt.query.execution.result.Decisions.QueryType;
 
 /** P9, and the lookup by parcel. */
 class DecisionLogTest {
-    private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"));
+    private static final Match BLOCKED = new Match(Verdict.BLOCK, List.of("ivory", "z\"1"), List.of("trial"), true);
 
     private TestCluster cluster = new TestCluster(1).startCoordinator();
 
@@ -231,6 +231,17 @@ class DecisionLogTest {
 
         assertThat(cluster.readFeed(null).decisions()).hasSize(3);
         assertThat(cluster.findParcel("P").decisions()).extracting(Decision::ruleVersion).containsExactly(8L, 9L);
+    }
+
+    @Test
+    void countsTheRuleIdsBeyondARecordsSizeLimit() {
+        List<String> ruleIds = IntStream.range(0, 20_000).mapToObj(index -> index + "x".repeat(100)).toList();
+        cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(cluster.createScan(0, "P")), new Match(Verdict.INSPECT, ruleIds)));
+
+        Decision decision = cluster.readFeed(null).decisions().getFirst();
+
+        assertThat(decision.omittedRuleCount()).isBetween(9_000, 11_000);
+        assertThat(decision.match().ruleIds()).isEqualTo(ruleIds.subList(0, 20_000 - decision.omittedRuleCount()));
     }
 
     private Decisions createSweep(String parcelPrefix, int rowCount, int descriptionLength) {

@@ -119,7 +119,7 @@ cluster.startCoordinator();
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3600000", "1, -3600000", "4, 60000", "2, 60000"})
+    @CsvSource({"1, 3600000", "1, -3600000", "4, 60000", "2, 3600000", "4, 3600000", "4, -3600000"})
     void replicasWithAWrongClockDelayNoRecord(int replicaCount, long offsetMillis) {
         String cursor = cluster.readFeed(null).cursor();
         for (long stepMillis : new long[] {offsetMillis, -offsetMillis}) {

@@ -32,7 +32,7 @@ public final class DecisionChecker {
             String scanId,
             String parcel,
             Verdict verdict,
-            List<String> ruleIds,
+            List<String> ruleIds, List<String> shadowRuleIds,
             Map<String, Integer> scores) {}
 
     private record Delivery(Content content, Instant sentAt, Instant receivedAt) {}
@@ -56,7 +56,7 @@ public final class DecisionChecker {
                         row.id(),
                         row.parcel(),
                         row.verdict(),
-                        row.ruleIds(),
+                        row.ruleIds(), row.shadowRuleIds(),
                         row.scores());
                 deliveries.add(new Delivery(content, sentAt, receivedAt));
             }
@@ -75,7 +75,7 @@ public final class DecisionChecker {
                     decision.scan().id(),
                     decision.scan().parcel(),
                     decision.match().verdict(),
-                    decision.match().ruleIds(),
+                    decision.match().ruleIds(), decision.match().shadowRuleIds(),
                     decision.scores());
             boolean isRepeat = !scansByContent.computeIfAbsent(content, _ -> new HashSet<>()).add(decision.scan());
             Content earlier = contentByDecisionId.put(decision.decisionId(), content);

@@ -1,5 +1,9 @@
 package io.shunt.cli.rules;
 
+import io.shunt.api.Conditions;
+import java.util.Objects;
+import io.shunt.api.Rule;
+
 import picocli.CommandLine;
 import io.shunt.cli.history.FollowCommand;
 import io.shunt.cli.history.ParcelCommand;
@@ -115,20 +119,23 @@ public final class DecisionsCommand implements Callable<Integer> {
         try (Catalog catalog = new Catalog(connection)) {
             RuleIndex index = null;
             long indexedVersion = 0;
+List<String> scorerNames = List.of();
             for (Decision decision : decisions) {
                 if (index == null || decision.ruleVersion() != indexedVersion) {
                     indexedVersion = decision.ruleVersion();
-                    index = RuleIndex.build(
-                            catalog.getRules(indexedVersion).rules(),
-                            List.copyOf(decision.scores().keySet()),
-                            selectMatcher(decision));
+                    List<Rule> rules = catalog.getRules(indexedVersion).rules();
+                    scorerNames = rules.stream()
+                            .filter(rule -> rule.conditions().minScore() != null)
+                            .map(rule -> Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER))
+                            .distinct()
+                            .toList();
+                    index = RuleIndex.build(rules, scorerNames, selectMatcher(decision));
                 }
+                // A record has no score of an on_demand scorer that its row did not need.
                 Match match = index.match(
                         decision.scan(),
-                        decision.scores().values().stream()
-                                .mapToInt(Integer::intValue)
-                                .toArray());
-                if (!match.withoutShadowRules().equals(decision.match().withoutShadowRules())) {
+                        scorerNames.stream().mapToInt(name -> decision.scores().getOrDefault(name, Integer.MIN_VALUE)).toArray());
+                if (!isReproduced(decision, match)) {
                     throw new IOException("query_id=%s is not reproduced: rule_version=%d gives %s%s"
                             .formatted(
                                     decision.queryId(),
@@ -139,6 +146,13 @@ public final class DecisionsCommand implements Callable<Integer> {
             }
         }
         printLine("Reproduced %d of %<d verdicts".formatted(decisions.size()));
+    }
+
+    private static boolean isReproduced(Decision decision, Match match) {
+        List<String> ruleIds = decision.match().ruleIds();
+        return match.verdict() == decision.match().verdict()
+                && match.ruleIds().size() == ruleIds.size() + decision.omittedRuleCount()
+                && match.ruleIds().subList(0, ruleIds.size()).equals(ruleIds);
     }
 
     /** Returns the matcher that gave the verdict, or the nearest that this release implements. */

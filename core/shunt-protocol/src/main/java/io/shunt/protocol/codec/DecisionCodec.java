@@ -150,10 +150,10 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
                         queryId,
                         query.getRuleVersion(),
                         query.getMatchingVersion(),
-                        new RuleMatcher.Match(DecisionBatches.getVerdict(row), List.copyOf(row.getRuleIdsList())),
+                        new RuleMatcher.Match(DecisionBatches.getVerdict(row), List.copyOf(row.getRuleIdsList()), List.copyOf(row.getShadowRuleIdsList()), row.getIsShadowTruncated()),
                         decodeScores(query, row),
                         scorerDigest,
-                        parser.decode(row.getScan())));
+                        parser.decode(row.getScan()), row.getOmittedRuleCount()));
             }
         }
     }

@@ -12,15 +12,15 @@ import io.shunt.storage.retention.RetentionWindow;
  * This node's feed clock, and its <em>horizon</em>: the feed time before which readers may have listed this node's decision rows. An acknowledgement of an earlier row does not
  * count, so its coordinator writes it again with a later time, and no reader passes a confirmed row.
  *
- * <p>The feed clock follows the wall clock, but is never behind a row or the horizon. While it is ahead, it runs a tenth slower.
- * Coordinators take their feed times from it, so a wrong clock delays no record.
+ * <p>The feed clock is never behind a row or the horizon, and otherwise runs a tenth slower than time. Coordinators choose no
+ * earlier feed time, so one whose wall clock is ahead delays no record.
  *
  * <p>The horizon is not saved. A <em>lease</em> is: a time that no acknowledged fence exceeds. A replica that starts or joins takes its
  * own lease and those of its peers as its horizon. See journal/decisions/decision-feed.md.
  */
 public final class FeedHorizon {
-    /** A later horizon is left from a clock that was wrong, and would make the replicas refuse every row. */
-    public static final long MAX_LEAD_NANOS = MINUTES.toNanos(10);
+    /** How far a feed time may be ahead of the wall clock. A later row would keep its segment from expiring. */
+    public static final long MAX_LEAD_NANOS = MINUTES.toNanos(5);
 
     private static final long LEASE_NANOS = SECONDS.toNanos(4);
 /** The time that a row has on its way here. */
@@ -41,32 +41,36 @@ this.loop = loop;
 
     public long getNanos() {
         horizonNanos = Math.max(horizonNanos, state.restoredFeedLeaseNanos);
-        if (Math.max(horizonNanos, state.feedLeaseNanos) > getPresentNanos() + MAX_LEAD_NANOS) {
+        return horizonNanos;
+    }
+
+    public long getClockNanos() {
+        long elapsedNanos = loop.nanoTime() - clockReadNanos;
+        clockReadNanos += elapsedNanos;
+        clockNanos = Math.max(clockNanos + elapsedNanos - elapsedNanos / 10, getNanos() + CLOCK_MARGIN_NANOS);
+        return clockNanos;
+    }
+
+    /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
+    public boolean tryAdvanceClock(long feedNanos) {
+        long presentNanos = getPresentNanos();
+        if (Math.abs(feedNanos - presentNanos) <= MAX_LEAD_NANOS && getClockNanos() > presentNanos + 2 * MAX_LEAD_NANOS) {
+            // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse every row.
+            clockNanos = 0;
             horizonNanos = 0;
             state.restoredFeedLeaseNanos = 0;
             state.savedFeedLeaseNanos = 0;
             state.feedLeaseNanos = 0;
             state.markDirty();
         }
-        return horizonNanos;
+        recordRow(feedNanos);
+        return feedNanos <= presentNanos + MAX_LEAD_NANOS;
     }
 
-    public long getClockNanos() {
-        long elapsedNanos = loop.nanoTime() - clockReadNanos;
-        long presentNanos = getPresentNanos();
-        clockReadNanos += elapsedNanos;
-        clockNanos = clockNanos > presentNanos + MAX_LEAD_NANOS ? 0 : clockNanos + elapsedNanos - elapsedNanos / 10;
-        clockNanos = Math.max(clockNanos, Math.max(presentNanos, getNanos() + CLOCK_MARGIN_NANOS));
-        return clockNanos;
-    }
-
-    /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
-    public boolean tryAdvanceClock(long feedNanos) {
-        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS / 2) {
-            return false;
+    void recordRow(long feedNanos) {
+        if (feedNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
+            clockNanos = Math.max(getClockNanos(), feedNanos);
         }
-        clockNanos = Math.max(getClockNanos(), feedNanos);
-        return true;
     }
 
     public long getLeaseNanos() {
@@ -94,10 +98,8 @@ this.loop = loop;
 
     /** Takes the lease of a peer, which may have acknowledged fences that this node has missed or forgotten. */
     public void adoptLease(long leaseNanos) {
-        if (leaseNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
-            horizonNanos = Math.max(getNanos(), leaseNanos);
-            raiseLease(leaseNanos);
-        }
+        horizonNanos = Math.max(getNanos(), leaseNanos);
+raiseLease(leaseNanos);
     }
 
     private void raiseLease(long leaseNanos) {
@@ -107,7 +109,7 @@ this.loop = loop;
         }
     }
 
-    private long getPresentNanos() {
+    public long getPresentNanos() {
         return MILLISECONDS.toNanos(Math.max(loop.wallTimeMillis(), window.getSteadyMillis()));
     }
 }

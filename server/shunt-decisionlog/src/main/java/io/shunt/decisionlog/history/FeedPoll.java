@@ -127,7 +127,7 @@ groupCount = groups.size();
     private void readGroup(ReplicaGroup fencedGroup, long closedNanos, int maxBytes) {
         ReplicaGroup group = Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
         long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
-        if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS / 2) {
+        if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
             cursor.removePositionNanosByGroupId(group.getId());
             addGap(GroupReader.formatName(group), null, null, "the cursor is ahead of the clocks, so the feed starts again at the oldest record");
             fromNanos = 0;
