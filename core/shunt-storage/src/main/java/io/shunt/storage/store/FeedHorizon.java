@@ -53,8 +53,8 @@ this.loop = loop;
 
     /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
     public boolean tryAdvanceClock(long feedNanos) {
-        long presentNanos = getPresentNanos();
-        if (Math.abs(feedNanos - presentNanos) <= MAX_LEAD_NANOS && getClockNanos() > presentNanos + 2 * MAX_LEAD_NANOS) {
+        long wallNanos = MILLISECONDS.toNanos(loop.wallTimeMillis());
+if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + 2 * MAX_LEAD_NANOS) {
             // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse every row.
             clockNanos = 0;
             horizonNanos = 0;
@@ -64,7 +64,7 @@ this.loop = loop;
             state.markDirty();
         }
         recordRow(feedNanos);
-        return feedNanos <= presentNanos + MAX_LEAD_NANOS;
+        return feedNanos <= getPresentNanos() + MAX_LEAD_NANOS;
     }
 
     void recordRow(long feedNanos) {
