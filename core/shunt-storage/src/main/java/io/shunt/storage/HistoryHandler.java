@@ -40,8 +40,7 @@ final class HistoryHandler {
         // Rows that a failing disk has not taken are not in the segments.
         if (replica == null
                 || store.writer.getFailure() != null
-                || (request.hasFeed()
-                        && !store.feedHorizon.tryRaise(request.getFeed().getToNanos()))) {
+                || (request.hasFeed() && !request.getFeed().getIsUnfenced() && !store.feedHorizon.tryRaise(request.getFeed().getToNanos()))) {
             sendReply(sender, request, null);
             return;
         }

@@ -135,6 +135,23 @@ cluster.startCoordinator();
     }
 
     @Test
+    void hasTheRecordsOfATimeWhenAllClocksWereAhead() {
+        String cursor = cluster.readFeed(null).cursor();
+        for (long stepMillis : new long[] {3_600_000, -3_600_000}) {
+            IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
+            cluster.coordinator.getLoop().stepWallClock(stepMillis);
+            cluster.storeScan(cluster.createScan(0, "P"));
+            cluster.recordScreen("P" + stepMillis);
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+
+        DecisionPage feed = cluster.readFeed(cursor);
+
+        assertThat(listParcels(feed.decisions())).containsOnly("P3600000", "P-3600000");
+        assertThat(cluster.readFeed(feed.cursor()).decisions()).isEmpty();
+    }
+
+    @Test
     void expiredCursorGetsOneGapAndTheRetainedRecords() {
         String cursor = cluster.readFeed(null).cursor();
         Instant lostTime = cluster.getTime().plusMillis(200);

@@ -621,6 +621,8 @@ class HttpContractIT {
 
     @Test
     void exportsEveryMetricThatTheDashboardAlertsAndManualName() {
+        String cursor = api.get("/v1/decisions/feed").assertSuccess().get("cursor").asString();
+        api.get("/v1/decisions/feed?consumer=metrics&cursor=" + cursor).assertSuccess();
         TestCluster.waitUntilAsserted(() -> {
             String text = api.getText("/metrics/cluster");
             List<String> exportedNames = findMetricNames(text);

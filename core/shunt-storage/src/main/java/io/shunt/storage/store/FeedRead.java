@@ -29,7 +29,8 @@ final class FeedRead implements HistoryReader.Read {
     private final int groupId;
     private final FeedQuery query;
     private final List<HistoryPage.Row> rows = new ArrayList<>();
-    private long toNanos;
+    private final long endNanos;
+private long toNanos;
     private long readBytes;
     private boolean isPlanned;
 
@@ -37,6 +38,11 @@ final class FeedRead implements HistoryReader.Read {
         this.groupId = groupId;
         this.query = query;
         toNanos = query.getToNanos();
+        endNanos = buckets.tailMap(Rows.toEpochSecond(toNanos), true).descendingMap().entrySet().stream()
+                .filter(entry -> entry.getValue().decisionRowCount > 0)
+                .mapToLong(entry -> SECONDS.toNanos(entry.getKey() + 1))
+                .findFirst()
+                .orElse(toNanos);
         long rowCount = 0;
         int secondCount = 0;
         for (Map.Entry<Long, Bucket> entry :
@@ -116,6 +122,6 @@ final class FeedRead implements HistoryReader.Read {
     @Override
     public HistoryPage.Builder createPage() {
         rows.removeIf(row -> row.getFeedNanos() >= toNanos);
-        return HistoryPage.newBuilder().addAllRows(rows).setToNanos(toNanos);
+        return HistoryPage.newBuilder().addAllRows(rows).setToNanos(toNanos).setEndNanos(endNanos);
     }
 }

@@ -128,7 +128,7 @@ groupCount = groups.size();
         ReplicaGroup group = Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
         long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
         if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
-            cursor.removePositionNanosByGroupId(group.getId());
+            cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
             addGap(GroupReader.formatName(group), null, null, "the cursor is ahead of the clocks, so the feed starts again at the oldest record");
             fromNanos = 0;
         }
@@ -144,16 +144,44 @@ caughtUpCount++;
                 .setFilter(filter)
                 .setMaxBytes(maxBytes)
                 .build();
-        long endNanos = Math.min(deadlineNanos, loop.nanoTime() + READ_TIMEOUT_NANOS);
-        reader.read(group, HistoryRequest.newBuilder().setFeed(query), endNanos, pages -> {
-            if (!pages.isEmpty()) {
-                addPages(group, query, pages);
+        read(group, query, pages -> {
+            if (pages.isEmpty()) {
+                finishGroup();
+            } else if (addPages(group, query, pages)) {
+                readFutureRows(group, query, pages.stream().mapToLong(HistoryPage::getEndNanos).max().orElseThrow());
+            } else {
+                hasMore = true;
+                finishGroup();
             }
+        });
+    }
+
+    /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
+    private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, long endNanos) {
+        long fromNanos = Math.max(
+                fencedQuery.getToNanos() + FeedHorizon.MAX_LEAD_NANOS, cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
+        if (fromNanos >= endNanos) {
+            caughtUpCount++;
+            finishGroup();
+            return;
+        }
+        FeedQuery query = fencedQuery.toBuilder().setFromNanos(fromNanos).setToNanos(endNanos).setIsUnfenced(true).build();
+        read(group, query, pages -> {
+            pages.stream().mapToLong(HistoryPage::getToNanos).min().ifPresent(toNanos -> {
+                addRows(pages, toNanos);
+                cursor.putFutureNanosByGroupId(group.getId(), toNanos);
+                hasMore = true;
+            });
             finishGroup();
         });
     }
 
-    private void addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
+    private void read(ReplicaGroup group, FeedQuery query, Consumer<List<HistoryPage>> onPages) {
+        reader.read(group, HistoryRequest.newBuilder().setFeed(query), Math.min(deadlineNanos, loop.nanoTime() + READ_TIMEOUT_NANOS), onPages);
+    }
+
+    /** Returns whether the pages reach the end of the query. */
+private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
         long fromNanos = pages.stream().mapToLong(HistoryPage::getFromNanos).max().orElseThrow();
         long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElseThrow();
         String name = GroupReader.formatName(group);
@@ -165,16 +193,19 @@ caughtUpCount++;
         }
         // The page passes all that has expired, so that one gap covers it.
         long endNanos = Math.max(toNanos, Math.min(fromNanos, query.getToNanos()));
+        addRows(pages, endNanos);
+        cursor.putPositionNanosByGroupId(group.getId(), endNanos);
+        hasReadGroup = true;
+        return endNanos == query.getToNanos();
+    }
+
+    private void addRows(List<HistoryPage> pages, long endNanos) {
         Set<Long> keys = new HashSet<>();
         pages.stream()
                 .flatMap(page -> page.getRowsList().stream())
                 .filter(row -> row.getFeedNanos() < endNanos && keys.add(row.getKeyHigh()))
                 .sorted(Comparator.comparingLong(HistoryPage.Row::getFeedNanos))
                 .forEach(row -> response.addBatches(row.getBatch()));
-        cursor.putPositionNanosByGroupId(group.getId(), endNanos);
-        hasReadGroup = true;
-        hasMore |= endNanos < query.getToNanos();
-caughtUpCount += endNanos < query.getToNanos() ? 0 : 1;
     }
 
     private void addGap(String source, @Nullable Instant from, @Nullable Instant to, String reason) {
