@@ -1,7 +1,5 @@
 package io.shunt.cli;
 
-import io.shunt.cli.history.ParcelCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.ShuntException;
@@ -15,6 +13,7 @@ import io.shunt.cli.cluster.ScorersCommand;
 import io.shunt.cli.cluster.StationCommand;
 import io.shunt.cli.cluster.TokenCommand;
 import io.shunt.cli.demo.DemoCommand;
+import io.shunt.cli.history.ParcelCommand;
 import io.shunt.cli.query.GatewayCommand;
 import io.shunt.cli.query.RecallCommand;
 import io.shunt.cli.query.ScreenCommand;
@@ -53,7 +52,7 @@ public final class ShuntCommand {
             ClusterCommand.class,
             RulesCommand.class,
             DecisionsCommand.class,
-ParcelCommand.class,
+            ParcelCommand.class,
             StatusCommand.class,
             ScreenCommand.class,
             SweepCommand.class,

@@ -28,9 +28,33 @@ public record Decision(
         RuleMatcher.Match match,
         Map<String, Integer> scores,
         @Nullable String scorerDigest,
-        Scan scan, int omittedRuleCount) {
+        Scan scan,
+        int omittedRuleCount) {
     /** Creates a decision that lists every matching rule. */
-    public Decision(String decisionId, String coordinator, String type, Instant at, String queryId, long ruleVersion, int matchingVersion, RuleMatcher.Match match, Map<String, Integer> scores, @Nullable String scorerDigest, Scan scan) {
-        this(decisionId, coordinator, type, at, queryId, ruleVersion, matchingVersion, match, scores, scorerDigest, scan, 0);
+    public Decision(
+            String decisionId,
+            String coordinator,
+            String type,
+            Instant at,
+            String queryId,
+            long ruleVersion,
+            int matchingVersion,
+            RuleMatcher.Match match,
+            Map<String, Integer> scores,
+            @Nullable String scorerDigest,
+            Scan scan) {
+        this(
+                decisionId,
+                coordinator,
+                type,
+                at,
+                queryId,
+                ruleVersion,
+                matchingVersion,
+                match,
+                scores,
+                scorerDigest,
+                scan,
+                0);
     }
 }

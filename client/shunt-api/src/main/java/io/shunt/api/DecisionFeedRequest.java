@@ -1,8 +1,8 @@
 package io.shunt.api;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for the next page of the decision feed.
@@ -65,7 +65,8 @@ public record DecisionFeedRequest(
         }
         int slashIndex = partition.indexOf('/');
         return withPartition(
-                Integer.parseInt(partition.substring(0, slashIndex)), Integer.parseInt(partition.substring(slashIndex + 1)));
+                Integer.parseInt(partition.substring(0, slashIndex)),
+                Integer.parseInt(partition.substring(slashIndex + 1)));
     }
 
     public DecisionFeedRequest withConsumer(@Nullable String newConsumer) {

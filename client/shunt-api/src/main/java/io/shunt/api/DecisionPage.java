@@ -10,6 +10,11 @@ import java.util.List;
  * @param cursor continues after this page. Save it once the page is processed
  * @param position the feed time before which this page and the earlier ones had every record. It stops advancing while a replica
  *     group is unreachable
-  * @param isCaughtUp whether this page and the earlier ones had every record that was confirmed half a second before the request
+ * @param isCaughtUp whether this page and the earlier ones had every record that was confirmed half a second before the request
  */
-public record DecisionPage(List<Decision> decisions, List<DecisionHistory.Gap> gaps, String cursor, Instant position, boolean isCaughtUp) {}
+public record DecisionPage(
+        List<Decision> decisions,
+        List<DecisionHistory.Gap> gaps,
+        String cursor,
+        Instant position,
+        boolean isCaughtUp) {}

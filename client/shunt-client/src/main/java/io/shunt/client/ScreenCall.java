@@ -22,7 +22,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     private @Nullable StoreCall store;
     private boolean hasPostponedHedge;
     private int rejectedAttemptCount;
-private @Nullable Request identifiedRequest;
+    private @Nullable Request identifiedRequest;
 
     ScreenCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, request, deadline, station, /* isOrdered= */ true);

@@ -1,16 +1,11 @@
 package io.shunt.client;
 
-import java.util.function.BiFunction;
-
-import io.shunt.protocol.wire.AdminResponse;
-import io.shunt.api.DecisionFeedRequest;
-import io.shunt.api.DecisionPage;
-import io.shunt.protocol.wire.DecisionReport;
-import io.shunt.api.ParcelHistory;
-
 import io.shunt.api.ClusterInfo;
+import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ParcelHistory;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
@@ -26,8 +21,10 @@ import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.Request;
@@ -41,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -268,7 +266,8 @@ public final class ShuntClient implements AutoCloseable {
      * @param from omits earlier decisions; null finds all
      */
     public CompletableFuture<DecisionHistory> findDecisions(String parcel, @Nullable Instant from, Duration timeout) {
-        return searchHistory(DecisionsRequest.newBuilder().setParcel(parcel), from, timeout, DecisionCodec::mergeReports);
+        return searchHistory(
+                DecisionsRequest.newBuilder().setParcel(parcel), from, timeout, DecisionCodec::mergeReports);
     }
 
     /**
@@ -279,7 +278,10 @@ public final class ShuntClient implements AutoCloseable {
      */
     public CompletableFuture<ParcelHistory> findParcel(String parcel, @Nullable Instant from, Duration timeout) {
         return searchHistory(
-                DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true), from, timeout, DecisionCodec::decodeParcel);
+                DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true),
+                from,
+                timeout,
+                DecisionCodec::decodeParcel);
     }
 
     /**
@@ -295,7 +297,10 @@ public final class ShuntClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> searchHistory(
-            DecisionsRequest.Builder request, @Nullable Instant from, Duration timeout, BiFunction<List<DecisionReport>, @Nullable Instant, T> decoder) {
+            DecisionsRequest.Builder request,
+            @Nullable Instant from,
+            Duration timeout,
+            BiFunction<List<DecisionReport>, @Nullable Instant, T> decoder) {
         request.setSearchId(ThreadLocalRandom.current().nextLong());
         if (from != null) {
             request.setFrom(ScanCodec.encodeTime(from));
@@ -306,7 +311,8 @@ public final class ShuntClient implements AutoCloseable {
                 response -> decoder.apply(response.getDecisions().getReportsList(), from));
     }
 
-    private <T> CompletableFuture<T> readHistory(AdminRequest.Builder request, Duration timeout, Function<AdminResponse, T> decoder) {
+    private <T> CompletableFuture<T> readHistory(
+            AdminRequest.Builder request, Duration timeout, Function<AdminResponse, T> decoder) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         var call = wire.callAdmin(request.build(), timeout);
         return CallFutures.propagateCancellation(

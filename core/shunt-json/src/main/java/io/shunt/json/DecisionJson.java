@@ -1,12 +1,11 @@
 package io.shunt.json;
 
-import io.shunt.api.DecisionPage;
-import java.util.List;
-import io.shunt.api.ParcelHistory;
-
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
+import io.shunt.api.ParcelHistory;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -30,7 +29,7 @@ public final class DecisionJson {
     public static void writePageFields(JsonGenerator json, DecisionPage page) {
         json.writeStringProperty("cursor", page.cursor());
         writeTime(json, "position", page.position());
-json.writeBooleanProperty("caught_up", page.isCaughtUp());
+        json.writeBooleanProperty("caught_up", page.isCaughtUp());
         writeGaps(json, page.gaps());
     }
 

@@ -40,7 +40,9 @@ final class HistoryHandler {
         // Rows that a failing disk has not taken are not in the segments.
         if (replica == null
                 || store.writer.getFailure() != null
-                || (request.hasFeed() && !request.getFeed().getIsUnfenced() && !store.feedHorizon.tryRaise(request.getFeed().getToNanos()))) {
+                || (request.hasFeed()
+                        && !request.getFeed().getIsUnfenced()
+                        && !store.feedHorizon.tryRaise(request.getFeed().getToNanos()))) {
             sendReply(sender, request, null);
             return;
         }

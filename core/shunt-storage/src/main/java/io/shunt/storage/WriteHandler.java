@@ -122,7 +122,8 @@ final class WriteHandler {
     private boolean admitDecisionRow(
             GroupReplica replica, byte[] rows, int offset, TimeRange acceptedRange, WriteAck.Builder ack) {
         long feedNanos = Rows.getEpochNanos(rows, offset);
-        boolean isAccepted = RetentionWindow.contains(acceptedRange, feedNanos) && store.feedHorizon.tryAdvanceClock(feedNanos);
+        boolean isAccepted =
+                RetentionWindow.contains(acceptedRange, feedNanos) && store.feedHorizon.tryAdvanceClock(feedNanos);
         boolean counts = DecisionRows.isFence(rows, offset)
                 ? store.feedHorizon.tryFence(feedNanos)
                 : isAccepted && replica.knowsFeedHorizon() && feedNanos >= store.feedHorizon.getNanos();
@@ -174,7 +175,9 @@ final class WriteHandler {
 
     void sendReplies() {
         replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos()).setWallTimeNanos(store.feedHorizon.getPresentNanos())))
+                .setStorage(StorageMessage.newBuilder()
+                        .setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos())
+                                .setWallTimeNanos(store.feedHorizon.getPresentNanos())))
                 .build()));
         replyByWriter.clear();
     }

@@ -1,19 +1,19 @@
 package io.shunt.decisionlog;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.shunt.protocol.runtime.Cancellable;
-import java.util.function.Consumer;
-import io.shunt.query.execution.result.Decisions;
-import java.util.Deque;
 import io.shunt.api.ErrorCode;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
-import io.shunt.protocol.codec.Failures;
+import io.shunt.query.execution.result.Decisions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.shunt.decisionlog.spool.Spool;
 
 /** The results that are too large for the event loop, or found no mapped file. The spool writes a file of each in turn. */
 final class BackgroundWrites {
@@ -21,7 +21,10 @@ final class BackgroundWrites {
 
     /** The iterator is first, so that comparing two jobs never compares their verdicts. */
     private record Job(
-            Iterator<Decisions.Decision> remainingItems, Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {}
+            Iterator<Decisions.Decision> remainingItems,
+            Decisions decisions,
+            Runnable onRecorded,
+            Consumer<Failure> onFailure) {}
 
     private final EventLoop loop;
     private final Spool spool;
@@ -56,8 +59,10 @@ final class BackgroundWrites {
         List<Frame> frames = new ArrayList<>();
         spool.writeFile(
                 () -> {
-                    while (frames.size() < FRAMES_PER_FILE && job.remainingItems().hasNext()) {
-                        frames.add(encoder.encodeFrame(job.decisions(), job.remainingItems(), atMillis, Shipper.TARGET_ROW_BYTES));
+                    while (frames.size() < FRAMES_PER_FILE
+                            && job.remainingItems().hasNext()) {
+                        frames.add(encoder.encodeFrame(
+                                job.decisions(), job.remainingItems(), atMillis, Shipper.TARGET_ROW_BYTES));
                     }
                     return frames.stream().map(Frame::batch).toList();
                 },
@@ -65,10 +70,13 @@ final class BackgroundWrites {
                     files.addFile(fileId, frames, atMillis);
                     finishFile(job, job.remainingItems().hasNext() ? null : job.onRecorded());
                 },
-                exception -> finishFile(job, () -> job.onFailure()
-                        .accept(Failures.create(
-                                ErrorCode.OVERLOADED,
-                                "cause=decision_log: the verdicts cannot be recorded: " + exception.getMessage()))));
+                exception -> finishFile(
+                        job,
+                        () -> job.onFailure()
+                                .accept(Failures.create(
+                                        ErrorCode.OVERLOADED,
+                                        "cause=decision_log: the verdicts cannot be recorded: "
+                                                + exception.getMessage()))));
     }
 
     /** {@code callback} is null if the job has further files. */

@@ -1,33 +1,27 @@
 package io.shunt.decisionlog;
 
-import java.util.function.LongConsumer;
-
-import java.util.OptionalLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.runtime.Component;
-import java.util.function.Consumer;
-import io.shunt.protocol.codec.DecisionCodec;
-import io.shunt.query.execution.result.DecisionRecorder;
-import io.shunt.protocol.wire.DecisionReport;
-import io.shunt.query.execution.result.Decisions;
-import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.wire.Failure;
-import java.time.Instant;
-import java.util.concurrent.atomic.LongAdder;
-import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.runtime.Peer;
-import io.shunt.protocol.Pin;
-import io.shunt.storage.write.QuorumWriter;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.Topology;
-import io.shunt.protocol.VersionPinner;
-import io.shunt.protocol.wire.WriteAck;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.query.execution.result.DecisionRecorder;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.storage.write.QuorumWriter;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Records the verdicts that one event loop sends to its callers: all those of a screen, and the flagged ones of a sweep or recall.
@@ -45,7 +39,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
     private final EventLoop loop;
     private final Spool spool;
     private final Consumer<LongConsumer> pinRuleVersion;
-    
+
     private final SpoolFiles files;
     private final BackgroundWrites backgroundWrites;
     private final FrameEncoder encoder = new FrameEncoder();
@@ -56,11 +50,16 @@ public final class DecisionLog implements Component, DecisionRecorder {
     private Cancellable timer = () -> {};
 
     /** The writer must get each topology before this component. {@code pinRuleVersion} passes the active version, or 0, to its argument. */
-    public DecisionLog(NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock, Consumer<LongConsumer> pinRuleVersion) {
+    public DecisionLog(
+            NodeContext context,
+            Spool spool,
+            QuorumWriter writer,
+            FeedClock clock,
+            Consumer<LongConsumer> pinRuleVersion) {
         this.loop = context.loop();
         this.spool = spool;
         this.pinRuleVersion = pinRuleVersion;
-        
+
         files = new SpoolFiles(context, spool, writer, clock);
         backgroundWrites = new BackgroundWrites(loop, spool, files);
         recordCounter = context.metrics().getCounter("decision_log_records_total");
@@ -86,7 +85,9 @@ public final class DecisionLog implements Component, DecisionRecorder {
     private void decideLoss(long ruleVersion) {
         isLossUndecided = false;
         if (ruleVersion != 0) {
-            files.addGap(0, "the coordinator started on an empty disk after the first rule version, so any earlier disk's unreplicated records are lost");
+            files.addGap(
+                    0,
+                    "the coordinator started on an empty disk after the first rule version, so any earlier disk's unreplicated records are lost");
         }
     }
 
@@ -95,7 +96,8 @@ public final class DecisionLog implements Component, DecisionRecorder {
         files.getShipper().setTopology(topology);
     }
 
-    @Override public boolean tryRecordNow(Decisions decisions) {
+    @Override
+    public boolean tryRecordNow(Decisions decisions) {
         if (decisions.sizeBytes() > MAX_INLINE_BYTES) {
             return false;
         }
@@ -138,7 +140,8 @@ public final class DecisionLog implements Component, DecisionRecorder {
                 report.addBatches(batch);
             }
         }
-        OptionalLong backlogMillis = byteCount > MAX_FINDING_BYTES ? OptionalLong.of(files.getConfirmedMillis()) : files.findBacklogMillis();
+        OptionalLong backlogMillis =
+                byteCount > MAX_FINDING_BYTES ? OptionalLong.of(files.getConfirmedMillis()) : files.findBacklogMillis();
         backlogMillis.ifPresent(millis -> report.addGaps(DecisionCodec.encodeGap(
                 millis == 0 ? null : Instant.ofEpochMilli(millis),
                 null,

@@ -1,20 +1,21 @@
 package io.shunt.decisionlog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.WriteReply;
+import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.store.FeedHorizon;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.shunt.protocol.runtime.Component;
-import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.storage.store.FeedHorizon;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.shunt.protocol.runtime.Peer;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.storage.retention.RetentionWindow;
-import io.shunt.protocol.wire.WriteReply;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Chooses the feed times of one event loop. They follow its wall clock, within the bounds that a group's members have reported. No
@@ -39,7 +40,9 @@ public final class FeedClock implements Component {
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.getStorage().hasWriteReply()) {
             WriteReply reply = envelope.getStorage().getWriteReply();
-            sampleByNodeId.put(sender.getId(), new Sample(reply.getFeedClockNanos(), reply.getWallTimeNanos(), loop.nanoTime() - delayNanos));
+            sampleByNodeId.put(
+                    sender.getId(),
+                    new Sample(reply.getFeedClockNanos(), reply.getWallTimeNanos(), loop.nanoTime() - delayNanos));
         }
     }
 

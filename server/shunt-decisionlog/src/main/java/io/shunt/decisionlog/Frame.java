@@ -1,15 +1,15 @@
 package io.shunt.decisionlog;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.row.ParcelHash;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.shunt.storage.row.ParcelHash;
-import io.shunt.protocol.wire.QueryDecisions;
-import io.shunt.protocol.codec.ScanCodec;
 
 /**
  * Records that are spooled and shipped together.
@@ -20,7 +20,10 @@ import io.shunt.protocol.codec.ScanCodec;
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
 record Frame(ByteString batch, int[] parcelHashes, @Nullable String station) {
     static Frame ofGap(DecisionGap gap) {
-        return new Frame(DecisionBatch.newBuilder().addGaps(gap).build().toByteString(), new int[] {DecisionRows.GAP_HASH}, null);
+        return new Frame(
+                DecisionBatch.newBuilder().addGaps(gap).build().toByteString(),
+                new int[] {DecisionRows.GAP_HASH},
+                null);
     }
 
     /** Restores the frame of one query from the spool. */
@@ -31,7 +34,10 @@ record Frame(ByteString batch, int[] parcelHashes, @Nullable String station) {
                 .mapToInt(scan -> ParcelHash.hashScan(scan, 0, scan.length))
                 .toArray();
         boolean isScreen = query.getType() == QueryDecisions.Type.SCREEN;
-        return new Frame(batch, parcelHashes, isScreen ? ScanCodec.decodeStation(query.getRows(0).getScan()) : null);
+        return new Frame(
+                batch,
+                parcelHashes,
+                isScreen ? ScanCodec.decodeStation(query.getRows(0).getScan()) : null);
     }
 
     boolean isGap() {

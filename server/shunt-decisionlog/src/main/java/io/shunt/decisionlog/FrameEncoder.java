@@ -1,24 +1,24 @@
 package io.shunt.decisionlog;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import io.shunt.protocol.wire.DecisionBatch;
+import com.google.protobuf.WireFormat;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.DecisionBatches;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.protocol.wire.RowDecision;
 import io.shunt.query.execution.result.Decisions;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.storage.row.ParcelHash;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.shunt.storage.row.ParcelHash;
-import io.shunt.protocol.wire.QueryDecisions;
-import io.shunt.protocol.wire.RowDecision;
-import io.shunt.api.RuleMatcher;
-import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.query.plan.Snapshot;
-import java.io.UncheckedIOException;
-import io.shunt.api.Verdict;
-import com.google.protobuf.WireFormat;
 
 /** Encodes verdicts as frames. It runs for every screened scan, so it builds no message for a clear one. Not thread-safe. */
 final class FrameEncoder {
@@ -33,12 +33,13 @@ final class FrameEncoder {
     private int[] parcelHashes = new int[16];
     private int size;
     private Decisions.@Nullable QueryType previousType;
-private @Nullable Snapshot previousSnapshot;
+    private @Nullable Snapshot previousSnapshot;
     /** The fields that the queries of one type and snapshot have in common. */
     private ByteString sharedFields = ByteString.EMPTY;
 
     /** Encodes the next of {@code remainingItems}, which has one, until the frame has about {@code targetBytes}. */
-    Frame encodeFrame(Decisions decisions, Iterator<Decisions.Decision> remainingItems, long atMillis, int targetBytes) {
+    Frame encodeFrame(
+            Decisions decisions, Iterator<Decisions.Decision> remainingItems, long atMillis, int targetBytes) {
         try {
             // The frame's tag and length go in front at the end.
             size = MAX_FIELD_OVERHEAD_BYTES;
@@ -86,9 +87,11 @@ private @Nullable Snapshot previousSnapshot;
     private int appendRow(Decisions.Decision decision) throws IOException {
         RowDecision match = encodeMatch(decision.match());
         List<? extends @Nullable Integer> scores = decision.scores();
-        int length = match.getSerializedSize() + CodedOutputStream.computeBytesSize(RowDecision.SCAN_FIELD_NUMBER, decision.payload());
+        int length = match.getSerializedSize()
+                + CodedOutputStream.computeBytesSize(RowDecision.SCAN_FIELD_NUMBER, decision.payload());
         for (int index = 0; index < scores.size(); index++) {
-            length += CodedOutputStream.computeSInt32Size(RowDecision.SCORES_FIELD_NUMBER, encodeScore(scores.get(index)));
+            length += CodedOutputStream.computeSInt32Size(
+                    RowDecision.SCORES_FIELD_NUMBER, encodeScore(scores.get(index)));
         }
         CodedOutputStream output = openOutput(MAX_FIELD_OVERHEAD_BYTES + length);
         output.writeTag(QueryDecisions.ROWS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
@@ -110,19 +113,24 @@ private @Nullable Snapshot previousSnapshot;
         if (match.isEmpty()) {
             return RowDecision.getDefaultInstance();
         }
-        RowDecision.Builder row = RowDecision.newBuilder().setBlocked(match.verdict() == Verdict.BLOCK).addAllShadowRuleIds(match.shadowRuleIds()).setIsShadowTruncated(match.isShadowTruncated());
+        RowDecision.Builder row = RowDecision.newBuilder()
+                .setBlocked(match.verdict() == Verdict.BLOCK)
+                .addAllShadowRuleIds(match.shadowRuleIds())
+                .setIsShadowTruncated(match.isShadowTruncated());
         int charCount = 0;
         for (Iterator<String> ids = match.ruleIds().iterator(); ids.hasNext() && charCount < MAX_RULE_ID_CHARS; ) {
             String ruleId = ids.next();
             row.addRuleIds(ruleId);
             charCount += ruleId.length();
         }
-        return row.setOmittedRuleCount(match.ruleIds().size() - row.getRuleIdsCount()).build();
+        return row.setOmittedRuleCount(match.ruleIds().size() - row.getRuleIdsCount())
+                .build();
     }
 
     private ByteString takeBatch() throws IOException {
         int length = size - MAX_FIELD_OVERHEAD_BYTES;
-        int start = MAX_FIELD_OVERHEAD_BYTES - CodedOutputStream.computeUInt32Size(DecisionBatch.QUERIES_FIELD_NUMBER, length);
+        int start = MAX_FIELD_OVERHEAD_BYTES
+                - CodedOutputStream.computeUInt32Size(DecisionBatch.QUERIES_FIELD_NUMBER, length);
         CodedOutputStream output = CodedOutputStream.newInstance(buffer, start, MAX_FIELD_OVERHEAD_BYTES - start);
         output.writeTag(DecisionBatch.QUERIES_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
         output.writeUInt32NoTag(length);

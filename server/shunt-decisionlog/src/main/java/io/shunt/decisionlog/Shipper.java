@@ -1,36 +1,37 @@
 package io.shunt.decisionlog;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.wire.ClusterState;
-import java.util.function.Consumer;
-import io.shunt.protocol.wire.DecisionBatch;
+import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.RowKey;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionBatches;
-import io.shunt.storage.row.DecisionRows;
-import java.util.Deque;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.EventLoop;
-import java.util.HashSet;
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.row.ParcelHash;
+import io.shunt.storage.write.QuorumWriter;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import io.shunt.protocol.runtime.LoopIds;
 import java.util.Map;
-import io.shunt.protocol.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.shunt.storage.row.ParcelHash;
-import io.shunt.storage.write.QuorumWriter;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.api.RowKey;
 import java.util.Set;
-import io.shunt.protocol.Topology;
-import com.google.protobuf.UnsafeByteOperations;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes frames to replica groups as decision rows. A screen's frame goes with the next write to its station's group, and any other
@@ -92,8 +93,8 @@ final class Shipper {
     private int lastGroupId = ANY_GROUP_ID;
     private long byteCount;
     private boolean isTimerScheduled;
-/** Gives the rows of one instant different times, so that a page of the feed can end between them. */
-private int rowCount;
+    /** Gives the rows of one instant different times, so that a page of the feed can end between them. */
+    private int rowCount;
 
     /** {@code onProgress} runs when {@link #canTakeBacklog} may have become true. */
     Shipper(NodeContext context, QuorumWriter writer, FeedClock clock, Runnable onProgress) {
@@ -134,7 +135,7 @@ private int rowCount;
         byteCount += frame.batch().size();
         if (row.byteCount >= TARGET_ROW_BYTES) {
             sendOpenRow(groupId);
-            loop.execute(writer::flush);
+            loop.execute(writer::flushEarly);
         }
     }
 
@@ -158,7 +159,8 @@ private int rowCount;
                 .flatMap(row -> row.entries.stream())
                 .map(Entry::frame)
                 .filter(frame -> frame.isGap() || frame.mayHaveParcel(parcelHash))
-                .map(frame -> DecisionBatches.selectParcel(DecisionBatches.parse(coordinatorField.concat(frame.batch())), parcel)
+                .map(frame -> DecisionBatches.selectParcel(
+                                DecisionBatches.parse(coordinatorField.concat(frame.batch())), parcel)
                         .toByteString())
                 .toList();
     }
@@ -193,7 +195,7 @@ private int rowCount;
                 .toList();
         if (!groupIds.isEmpty()) {
             groupIds.forEach(this::sendOpenRow);
-            writer.flush();
+            writer.flushEarly();
         }
     }
 
@@ -220,7 +222,8 @@ private int rowCount;
         if (preferred != null && isUsable(preferred)) {
             return preferred;
         }
-        List<ReplicaGroup> groups = groupById.values().stream().filter(this::isUsable).toList();
+        List<ReplicaGroup> groups =
+                groupById.values().stream().filter(this::isUsable).toList();
         return groups.isEmpty() ? null : groups.get(loop.random().nextInt(groups.size()));
     }
 
@@ -245,7 +248,8 @@ private int rowCount;
                 isConfirmed -> finishWrite(row, group.getId(), isConfirmed));
     }
 
-    private void writeRow(ReplicaGroup group, long keyLow, ByteString payload, long timeoutNanos, Consumer<Boolean> onOutcome) {
+    private void writeRow(
+            ReplicaGroup group, long keyLow, ByteString payload, long timeoutNanos, Consumer<Boolean> onOutcome) {
         var row = new EncodedScan(
                 group.getStations(0),
                 Instant.EPOCH.plusNanos(clock.getFeedNanos(group) + (rowCount++ & 0xFFFF)),
@@ -272,7 +276,8 @@ private int rowCount;
     }
 
     private void holdRow(Row row) {
-        if (byteCount <= MAX_HELD_BYTES || row.entries.stream().anyMatch(entry -> entry.frame().isGap())) {
+        if (byteCount <= MAX_HELD_BYTES
+                || row.entries.stream().anyMatch(entry -> entry.frame().isGap())) {
             heldRows.add(row);
         } else {
             removeRow(row);
@@ -291,7 +296,7 @@ private int rowCount;
             while (!heldRows.isEmpty()) {
                 sendRow(heldRows.remove(), group);
             }
-            writer.flush();
+            writer.flushEarly();
         }
         onProgress.run();
     }
@@ -311,6 +316,6 @@ private int rowCount;
                 loop.schedule(PROBE_INTERVAL_NANOS, () -> probeGroup(groupId));
             }
         });
-        writer.flush();
+        writer.flushEarly();
     }
 }

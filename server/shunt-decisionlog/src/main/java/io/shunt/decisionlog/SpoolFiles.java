@@ -1,20 +1,19 @@
 package io.shunt.decisionlog;
 
-import java.util.OptionalLong;
-
+import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.storage.write.QuorumWriter;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import io.shunt.protocol.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.shunt.storage.write.QuorumWriter;
-import io.shunt.decisionlog.spool.Spool;
 
 /**
  * Tracks which spool files have unconfirmed frames. It releases the others, syncs those that stay, and ships again from a file what
@@ -78,10 +77,13 @@ final class SpoolFiles {
         gapCounter = context.metrics().getCounter("decision_log_gaps_total");
         Spool.Leftovers leftovers = spool.getLeftovers();
         leftovers.fileIds().forEach(id -> getFile(id, leftovers.confirmedMillis()).needsReplay = true);
-        context.metrics().registerGauge("decision_log_backlog_bytes", () -> fileById.values().stream()
-                .filter(file -> file.age == Age.SYNCED)
-                .mapToLong(file -> file.byteCount)
-                .sum());
+        context.metrics()
+                .registerGauge(
+                        "decision_log_backlog_bytes",
+                        () -> fileById.values().stream()
+                                .filter(file -> file.age == Age.SYNCED)
+                                .mapToLong(file -> file.byteCount)
+                                .sum());
     }
 
     Shipper getShipper() {
@@ -113,7 +115,8 @@ final class SpoolFiles {
     /** Takes a file that the spool has written in the background. */
     void addFile(long id, List<Frame> frames, long atMillis) {
         SpoolFile file = getFile(id, atMillis);
-        file.byteCount = frames.stream().mapToLong(frame -> frame.batch().size()).sum();
+        file.byteCount =
+                frames.stream().mapToLong(frame -> frame.batch().size()).sum();
         if (shipper.isCongested()) {
             file.needsReplay = true;
         } else {
@@ -147,7 +150,10 @@ final class SpoolFiles {
 
     /** Returns a time that no record precedes which is neither confirmed nor in the heap, if there is such a record. */
     OptionalLong findBacklogMillis() {
-        return fileById.values().stream().filter(file -> file.needsReplay).mapToLong(file -> file.firstMillis).min();
+        return fileById.values().stream()
+                .filter(file -> file.needsReplay)
+                .mapToLong(file -> file.firstMillis)
+                .min();
     }
 
     /** Closes the active file, and syncs those that were unconfirmed at the previous tick too. */
@@ -213,10 +219,14 @@ final class SpoolFiles {
         isReplaying = true;
         spool.readFile(
                 file.id,
-                content -> new Replay(content.frames().stream().map(Frame::decode).toList(), content.isIntact()),
+                content ->
+                        new Replay(content.frames().stream().map(Frame::decode).toList(), content.isIntact()),
                 replay -> finishReplay(file, replay),
                 exception -> {
-                    LOG.warn("Cannot read file_id={} of the decision spool; retrying: {}", file.id, exception.toString());
+                    LOG.warn(
+                            "Cannot read file_id={} of the decision spool; retrying: {}",
+                            file.id,
+                            exception.toString());
                     isReplaying = false;
                     // The other files go first.
                     fileById.remove(file.id);
@@ -228,9 +238,13 @@ final class SpoolFiles {
         isReplaying = false;
         file.needsReplay = false;
         if (!replay.isIntact()) {
-            addGap(file.firstMillis, "a file of the coordinator's spool was damaged or deleted before its records were replicated");
+            addGap(
+                    file.firstMillis,
+                    "a file of the coordinator's spool was damaged or deleted before its records were replicated");
         }
-        file.byteCount = replay.frames().stream().mapToLong(frame -> frame.batch().size()).sum();
+        file.byteCount = replay.frames().stream()
+                .mapToLong(frame -> frame.batch().size())
+                .sum();
         replay.frames().forEach(frame -> shipFrame(frame, file));
         releaseIfConfirmed(file);
         replayNextFile();

@@ -1,35 +1,35 @@
 package io.shunt.decisionlog;
 
-import java.util.ArrayList;
+import static io.shunt.decisionlog.TestCluster.listParcels;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.CompletableFuture;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
+import io.shunt.api.ParcelHistory;
+import io.shunt.api.RuleMatcher.Match;
+import io.shunt.api.Scan;
+import io.shunt.api.Verdict;
+import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.query.execution.result.Decisions;
+import io.shunt.query.execution.result.Decisions.QueryType;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.storage.disk.MemoryDisk;
 import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
 import java.time.Instant;
-import java.util.stream.IntStream;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.shunt.storage.disk.MemoryDisk;
-import io.shunt.decisionlog.spool.MemorySpool;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shunt.api.ParcelHistory;
-import io.shunt.api.Scan;
-import io.shunt.protocol.ScorerSet;
-import io.shunt.query.plan.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.shunt.api.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.shunt.decisionlog.TestCluster.listParcels;
-import io.shunt.api.RuleMatcher.Match;
-import io.shunt.query.execution.result.Decisions.QueryType;
 
 /** P9, and the lookup by parcel. */
 class DecisionLogTest {
@@ -41,7 +41,22 @@ class DecisionLogTest {
     @EnumSource(QueryType.class)
     void findsEveryFieldBeforeAndAfterTheRecordIsReplicated(QueryType type) {
         String parcel = "P\"\\\n é😀" + "x".repeat(200);
-        Scan scan = new Scan("intake-0", "tunnel-2", "88213", Instant.parse("+10000-01-01T00:59:59.5Z"), parcel, "Łódź", "Norte SA", "gb", "NA", "0507", "UN3480", "text", 0L, Long.MAX_VALUE, 1.5);
+        Scan scan = new Scan(
+                "intake-0",
+                "tunnel-2",
+                "88213",
+                Instant.parse("+10000-01-01T00:59:59.5Z"),
+                parcel,
+                "Łódź",
+                "Norte SA",
+                "gb",
+                "NA",
+                "0507",
+                "UN3480",
+                "text",
+                0L,
+                Long.MAX_VALUE,
+                1.5);
         Instant time = cluster.getTime().truncatedTo(ChronoUnit.MILLIS);
         cluster.tryRecord(cluster.createDecisions(type, List.of(cluster.createScan(0, "other"), scan), BLOCKED));
 
@@ -49,7 +64,18 @@ class DecisionLogTest {
 
         assertThat(history.decisions())
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("decisionId")
-                .containsExactly(new Decision("", "coordinator-0", type.name().toLowerCase(Locale.ROOT), time, "0000000000000001", 8, 77, BLOCKED, Map.of("risk", 412), "00000000000000ab", scan));
+                .containsExactly(new Decision(
+                        "",
+                        "coordinator-0",
+                        type.name().toLowerCase(Locale.ROOT),
+                        time,
+                        "0000000000000001",
+                        8,
+                        77,
+                        BLOCKED,
+                        Map.of("risk", 412),
+                        "00000000000000ab",
+                        scan));
         assertThat(history.gaps()).isEmpty();
         cluster.runFor(Duration.ofSeconds(3));
         assertThat(cluster.spoolFiles.getFileCount()).isZero();
@@ -72,7 +98,9 @@ class DecisionLogTest {
         assertThat(history.scans()).isEqualTo(scans);
         assertThat(history.decisions()).extracting(Decision::scan).isEqualTo(scans);
         cluster.crashIntakes(4, 5, 6);
-        assertThat(cluster.findParcel("P").gaps()).extracting(DecisionHistory.Gap::coordinator).containsExactly("group-1");
+        assertThat(cluster.findParcel("P").gaps())
+                .extracting(DecisionHistory.Gap::coordinator)
+                .containsExactly("group-1");
     }
 
     @Test
@@ -92,7 +120,9 @@ class DecisionLogTest {
         cluster.runFor(Duration.ofSeconds(3));
 
         assertThat(receiverIds).containsExactlyInAnyOrderElementsOf(TestCluster.listIds(0, 1, 2, 3));
-        assertThat(cluster.readFeed(null).decisions()).extracting(Decision::type).containsExactly("screen", "sweep");
+        assertThat(cluster.readFeed(null).decisions())
+                .extracting(Decision::type)
+                .containsExactly("screen", "sweep");
     }
 
     @Test
@@ -135,7 +165,9 @@ class DecisionLogTest {
 
         ParcelHistory history = cluster.findParcel("P");
         assertThat(history.decisions()).isEmpty();
-        assertThat(history.gaps()).singleElement().matches(gap -> gap.from() == null && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
+        assertThat(history.gaps())
+                .singleElement()
+                .matches(gap -> gap.from() == null && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
         assertThat(cluster.readFeed(null).gaps()).isEqualTo(history.gaps());
         assertThat(cluster.findParcel("other").gaps()).isEqualTo(history.gaps());
         assertThat(cluster.findParcel("P", cluster.getTime()).gaps()).isEmpty();
@@ -173,12 +205,18 @@ class DecisionLogTest {
             cluster.runFor(Duration.ofSeconds(1));
         }
         assertThat(cluster.getMetric("decision_log_backlog_bytes")).isGreaterThan(12e6);
-        assertThat(cluster.findParcel("P20-0").gaps()).singleElement().matches(gap -> gap.reason().contains("waiting in the coordinator's spool"));
+        assertThat(cluster.findParcel("P20-0").gaps())
+                .singleElement()
+                .matches(gap -> gap.reason().contains("waiting in the coordinator's spool"));
 
         cluster.restartIntakes(2, 3);
         DecisionPage feed = cluster.readFeed(null);
 
-        assertThat(feed.decisions().stream().map(Decision::decisionId).distinct().count()).isEqualTo(30_000);
+        assertThat(feed.decisions().stream()
+                        .map(Decision::decisionId)
+                        .distinct()
+                        .count())
+                .isEqualTo(30_000);
         assertThat(feed.decisions().size()).isLessThanOrEqualTo(60_000);
         assertThat(feed.gaps()).isEmpty();
         assertThat(cluster.spoolFiles.getFileCount()).isZero();
@@ -202,7 +240,9 @@ class DecisionLogTest {
     @Test
     void continuedLookupsReturnEveryRecordOfAFrequentParcel() {
         for (int count = 0; count < 40; count++) {
-            Scan scan = Scan.builder("intake-0", "1", cluster.getTime(), "NOREAD").description("x".repeat(2_000)).build();
+            Scan scan = Scan.builder("intake-0", "1", cluster.getTime(), "NOREAD")
+                    .description("x".repeat(2_000))
+                    .build();
             for (int repeatCount = 0; repeatCount < 50; repeatCount++) {
                 cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(scan), Match.CLEAR));
             }
@@ -230,13 +270,18 @@ class DecisionLogTest {
         cluster.tryRecord(new Decisions(first.queryId(), QueryType.SCREEN, newer, 1, 300, first.items()));
 
         assertThat(cluster.readFeed(null).decisions()).hasSize(3);
-        assertThat(cluster.findParcel("P").decisions()).extracting(Decision::ruleVersion).containsExactly(8L, 9L);
+        assertThat(cluster.findParcel("P").decisions())
+                .extracting(Decision::ruleVersion)
+                .containsExactly(8L, 9L);
     }
 
     @Test
     void countsTheRuleIdsBeyondARecordsSizeLimit() {
-        List<String> ruleIds = IntStream.range(0, 20_000).mapToObj(index -> index + "x".repeat(100)).toList();
-        cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(cluster.createScan(0, "P")), new Match(Verdict.INSPECT, ruleIds)));
+        List<String> ruleIds = IntStream.range(0, 20_000)
+                .mapToObj(index -> index + "x".repeat(100))
+                .toList();
+        cluster.tryRecord(cluster.createDecisions(
+                QueryType.SCREEN, List.of(cluster.createScan(0, "P")), new Match(Verdict.INSPECT, ruleIds)));
 
         Decision decision = cluster.readFeed(null).decisions().getFirst();
 

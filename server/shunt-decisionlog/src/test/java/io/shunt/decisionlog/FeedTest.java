@@ -1,29 +1,28 @@
 package io.shunt.decisionlog;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
-import java.util.ArrayList;
-import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.api.DecisionFeedRequest;
-import io.shunt.api.DecisionHistory;
-import io.shunt.api.DecisionPage;
-import io.shunt.query.execution.result.Decisions;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.shunt.storage.disk.MemoryDisk;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shunt.protocol.wire.RemovedCoordinator;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shunt.api.Verdict;
+import static io.shunt.decisionlog.TestCluster.listParcels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.shunt.decisionlog.TestCluster.listParcels;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
 import io.shunt.api.RuleMatcher.Match;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.RemovedCoordinator;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.storage.disk.MemoryDisk;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor passes no confirmed record without a gap. */
 class FeedTest {
@@ -47,7 +46,8 @@ class FeedTest {
     @Test
     void hasARecordThatAnyOneReplicaMissed() {
         for (int index = 0; index < 4; index++) {
-            Cancellable partition = cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), TestCluster.listIds(index));
+            Cancellable partition =
+                    cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), TestCluster.listIds(index));
             cluster.recordScreen("P" + index);
             cluster.runFor(Duration.ofMillis(600));
             partition.cancel();
@@ -64,13 +64,15 @@ class FeedTest {
     void recordWithATimeBehindTheCursorIsWrittenAgain(String event) {
         cluster.coordinator.getLoop().stepWallClock(120_000);
         String cursor = cluster.readPage(FROM_START).cursor();
-        cluster.startCoordinator(); switch (event) {
+        cluster.startCoordinator();
+        switch (event) {
             case "restart" -> cluster.restartIntakes(0, 1, 2, 3);
-            case "empty disks" -> IntStream.range(0, 4).forEach(index -> {
-                cluster.crashIntakes(index);
-                cluster.startIntake(index, new MemoryDisk());
-                cluster.waitUntilReady();
-            });
+            case "empty disks" ->
+                IntStream.range(0, 4).forEach(index -> {
+                    cluster.crashIntakes(index);
+                    cluster.startIntake(index, new MemoryDisk());
+                    cluster.waitUntilReady();
+                });
             case "new members" -> {
                 cluster.changeMembers(2, 3, 4, 5);
                 cluster.crashIntakes(0, 1);
@@ -107,8 +109,9 @@ class FeedTest {
 
     @ParameterizedTest
     @ValueSource(longs = {-3_600_000, -60_000, 60_000, 3_600_000})
-    void coordinatorWithAWrongClockDelaysNoRecord(long offsetMillis) { String cursor = cluster.readFeed(null).cursor();
-cluster.startCoordinator();
+    void coordinatorWithAWrongClockDelaysNoRecord(long offsetMillis) {
+        String cursor = cluster.readFeed(null).cursor();
+        cluster.startCoordinator();
         cluster.coordinator.getLoop().stepWallClock(offsetMillis);
 
         cluster.recordScreen("P");
@@ -127,7 +130,8 @@ cluster.startCoordinator();
             cluster.storeScan(cluster.createScan(0, "P"));
             cluster.recordScreen("P" + stepMillis);
 
-            DecisionPage feed = cluster.readFeed(FROM_START.withCursor(cursor), cluster.getTime().plusSeconds(1));
+            DecisionPage feed = cluster.readFeed(
+                    FROM_START.withCursor(cursor), cluster.getTime().plusSeconds(1));
 
             assertThat(listParcels(feed.decisions())).containsOnly("P" + stepMillis);
             cursor = feed.cursor();
@@ -162,7 +166,9 @@ cluster.startCoordinator();
         DecisionPage feed = cluster.readFeed(cursor);
 
         assertThat(listParcels(feed.decisions())).containsExactly("retained");
-        assertThat(feed.gaps()).singleElement().matches(gap -> gap.from().isBefore(lostTime) && gap.to().isAfter(lostTime));
+        assertThat(feed.gaps())
+                .singleElement()
+                .matches(gap -> gap.from().isBefore(lostTime) && gap.to().isAfter(lostTime));
         assertThat(cluster.readFeed(null).gaps()).isEmpty();
     }
 
@@ -170,7 +176,8 @@ cluster.startCoordinator();
     void unreachableGroupHoldsBackOnlyItsOwnRecords() {
         cluster = new TestCluster(2).startCoordinator();
         for (int groupId = 0; groupId < 2; groupId++) {
-            cluster.tryRecord(cluster.createDecisions(Decisions.QueryType.SCREEN, List.of(cluster.createScan(groupId, "P" + groupId)), Match.CLEAR));
+            cluster.tryRecord(cluster.createDecisions(
+                    Decisions.QueryType.SCREEN, List.of(cluster.createScan(groupId, "P" + groupId)), Match.CLEAR));
         }
         cluster.runFor(Duration.ofSeconds(1));
         cluster.crashIntakes(0, 1, 2);
@@ -195,11 +202,13 @@ cluster.startCoordinator();
         List<String> parcels = new ArrayList<>();
 
         for (int index = 0; index < 3; index++) {
-            DecisionPage feed = cluster.readFeed(FROM_START.withPartition(index, 3), cluster.getTime().plusSeconds(1));
+            DecisionPage feed = cluster.readFeed(
+                    FROM_START.withPartition(index, 3), cluster.getTime().plusSeconds(1));
             assertThat(feed.decisions()).isNotEmpty();
             assertThat(feed.gaps()).hasSize(1);
             parcels.addAll(listParcels(feed.decisions()));
-            assertThatThrownBy(() -> cluster.readFeed(feed.cursor())).hasMessageContaining("cursor belongs to partition");
+            assertThatThrownBy(() -> cluster.readFeed(feed.cursor()))
+                    .hasMessageContaining("cursor belongs to partition");
         }
 
         assertThat(parcels).hasSize(30).doesNotHaveDuplicates();
@@ -209,10 +218,13 @@ cluster.startCoordinator();
     void selectsVerdicts() {
         for (Verdict verdict : Verdict.values()) {
             Match match = verdict == Verdict.CLEAR ? Match.CLEAR : new Match(verdict, List.of("rule"));
-            cluster.tryRecord(cluster.createDecisions(Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, verdict.name())), match));
+            cluster.tryRecord(cluster.createDecisions(
+                    Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, verdict.name())), match));
         }
 
-        DecisionPage feed = cluster.readFeed(FROM_START.withVerdicts(Set.of(Verdict.BLOCK, Verdict.INSPECT)), cluster.getTime().plusSeconds(1));
+        DecisionPage feed = cluster.readFeed(
+                FROM_START.withVerdicts(Set.of(Verdict.BLOCK, Verdict.INSPECT)),
+                cluster.getTime().plusSeconds(1));
 
         assertThat(listParcels(feed.decisions())).containsExactlyInAnyOrder("BLOCK", "INSPECT");
     }
@@ -221,7 +233,9 @@ cluster.startCoordinator();
     void reportsARemovedCoordinatorOnce() {
         cluster.publishTopology(cluster.topology.getState().toBuilder()
                 .setEpoch(2)
-                .addRemovedCoordinators(RemovedCoordinator.newBuilder().setId("coordinator-1").setRemovedAtMillis(cluster.getTime().toEpochMilli())));
+                .addRemovedCoordinators(RemovedCoordinator.newBuilder()
+                        .setId("coordinator-1")
+                        .setRemovedAtMillis(cluster.getTime().toEpochMilli())));
 
         DecisionPage feed = cluster.readFeed(null);
 
@@ -235,7 +249,8 @@ cluster.startCoordinator();
         cluster.readPage(FROM_START.withCursor(page.cursor()).withConsumer("archive"));
         cluster.runFor(Duration.ofMinutes(1));
 
-        assertThat((long) cluster.getMetric("decision_feed_position_seconds{consumer=\"archive\",partition=\"0/1\",loop=\"0\"}"))
+        assertThat((long) cluster.getMetric(
+                        "decision_feed_position_seconds{consumer=\"archive\",partition=\"0/1\",loop=\"0\"}"))
                 .isEqualTo(page.position().getEpochSecond());
     }
 }

@@ -1,29 +1,29 @@
 package io.shunt.decisionlog;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.temporal.ChronoUnit;
-import io.shunt.api.Decision;
-import io.shunt.api.DecisionPage;
-import io.shunt.query.execution.result.Decisions;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.shunt.api.Scan;
-import io.shunt.decisionlog.spool.SpoolDirectory;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static io.shunt.decisionlog.TestCluster.listParcels;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.shunt.decisionlog.TestCluster.listParcels;
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionPage;
 import io.shunt.api.RuleMatcher.Match;
+import io.shunt.api.Scan;
+import io.shunt.decisionlog.spool.SpoolDirectory;
+import io.shunt.query.execution.result.Decisions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The spool's files yield each verdict, or a gap that covers its time. */
 class FileSpoolTest {
@@ -33,7 +33,8 @@ class FileSpoolTest {
     @BeforeEach
     void startCoordinator(@TempDir Path directory) {
         dataDirectory = directory;
-        cluster.spoolFactory = (loop, executor) -> new SpoolDirectory(dataDirectory, 1 << 20, false, loop.wallTimeMillis()).openSpool(loop, executor);
+        cluster.spoolFactory = (loop, executor) ->
+                new SpoolDirectory(dataDirectory, 1 << 20, false, loop.wallTimeMillis()).openSpool(loop, executor);
         cluster.startCoordinator();
     }
 
@@ -43,12 +44,15 @@ class FileSpoolTest {
         cluster.runFor(Duration.ofSeconds(35));
         Instant time = cluster.getTime();
         cluster.recordScreen("P");
-        assertThat(OfflineSearch.findByParcel(List.of(dataDirectory), "P", null).decisions()).hasSize(1);
+        assertThat(OfflineSearch.findByParcel(List.of(dataDirectory), "P", null).decisions())
+                .hasSize(1);
 
         DecisionPage feed = cluster.startCoordinator().readFeed(null);
 
         assertThat(listParcels(feed.decisions())).containsExactly("early", "P");
-        assertThat(feed.gaps()).singleElement().satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(12), time));
+        assertThat(feed.gaps())
+                .singleElement()
+                .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(12), time));
     }
 
     @ParameterizedTest
@@ -161,7 +165,11 @@ class FileSpoolTest {
 
         cluster.restartIntakes(0, 1, 2, 3);
 
-        assertThat(cluster.readFeed(null).decisions().stream().map(Decision::decisionId).distinct().count()).isEqualTo(recordedCount);
+        assertThat(cluster.readFeed(null).decisions().stream()
+                        .map(Decision::decisionId)
+                        .distinct()
+                        .count())
+                .isEqualTo(recordedCount);
         assertThat(cluster.log.isOverloaded()).isFalse();
     }
 
@@ -174,14 +182,19 @@ class FileSpoolTest {
             cluster.runFor(Duration.ofSeconds(1));
         }
 
-        assertThat(listFiles()).hasSizeLessThanOrEqualTo(firstFiles.size() + 1).filteredOn(firstFiles::contains).hasSizeLessThanOrEqualTo(1);
+        assertThat(listFiles())
+                .hasSizeLessThanOrEqualTo(firstFiles.size() + 1)
+                .filteredOn(firstFiles::contains)
+                .hasSizeLessThanOrEqualTo(1);
         cluster.coordinator.getLoop().pause();
         cluster.runFor(Duration.ofSeconds(30));
         assertThat(cluster.log.tryRecordNow(createScreen(1))).isFalse();
     }
 
     private Decisions createScreen(int scanCount) {
-        List<Scan> scans = IntStream.range(0, scanCount).mapToObj(index -> cluster.createScan(0, "P" + index)).toList();
+        List<Scan> scans = IntStream.range(0, scanCount)
+                .mapToObj(index -> cluster.createScan(0, "P" + index))
+                .toList();
         return cluster.createDecisions(Decisions.QueryType.SCREEN, scans, Match.CLEAR);
     }
 
@@ -194,6 +207,7 @@ class FileSpoolTest {
     private static void assertLostAndCovered(DecisionPage feed, Instant time) {
         assertThat(feed.decisions()).isEmpty();
         assertThat(feed.gaps())
-                .anyMatch(gap -> (gap.from() == null || !gap.from().isAfter(time)) && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
+                .anyMatch(gap -> (gap.from() == null || !gap.from().isAfter(time))
+                        && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
     }
 }

@@ -1,68 +1,70 @@
 package io.shunt.decisionlog;
 
-import io.shunt.coordinator.AdminHandler;
-import io.shunt.protocol.wire.AdminRequest;
-import io.shunt.protocol.wire.AdminResponse;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.shunt.protocol.runtime.BackgroundExecutor;
-import java.util.function.BooleanSupplier;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.wire.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.shunt.protocol.runtime.Component;
 import io.shunt.api.Decision;
-import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
-import io.shunt.protocol.wire.DecisionReports;
-import io.shunt.query.execution.result.Decisions;
-import io.shunt.protocol.wire.DecisionsRequest;
-import java.time.Duration;
-import io.shunt.protocol.codec.EncodedScan;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.GroupChanges;
-import io.shunt.protocol.wire.GroupConfiguration;
-import io.shunt.protocol.wire.GroupCopyProgress;
-import io.shunt.decisionlog.history.HistoryService;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.shunt.storage.disk.MemoryDisk;
-import io.shunt.decisionlog.spool.MemorySpool;
-import io.shunt.protocol.runtime.NodeContext;
-import io.shunt.protocol.wire.NodeRole;
 import io.shunt.api.ParcelHistory;
-import io.shunt.storage.write.QuorumWriter;
-import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
-import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.storage.ScanReplica;
+import io.shunt.coordinator.AdminHandler;
+import io.shunt.decisionlog.history.HistoryService;
+import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionReports;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.GroupCopyProgress;
+import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.protocol.wire.TokenGrant;
+import io.shunt.query.execution.result.Decisions;
+import io.shunt.query.plan.Snapshot;
+import io.shunt.storage.ScanReplica;
+import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.write.QuorumWriter;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
-import io.shunt.query.plan.Snapshot;
-import io.shunt.decisionlog.spool.Spool;
-import io.shunt.protocol.wire.TokenGrant;
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.TopologyPinner;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
 import io.shunt.testkit.VirtualScheduler;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** Replica groups of four intake nodes and the decision log of one coordinator, on a virtual clock. Group G has the station "intake-4G". */
 final class TestCluster {
     static final Duration RETENTION = Duration.ofMinutes(10);
     static final String COORDINATOR_ID = "coordinator-0";
-    static final Snapshot SNAPSHOT = new Snapshot(8, ByteString.EMPTY, 77, 0xab, List.of("risk", "costly"), ScorerSet.NONE);
+    static final Snapshot SNAPSHOT =
+            new Snapshot(8, ByteString.EMPTY, 77, 0xab, List.of("risk", "costly"), ScorerSet.NONE);
 
     /** Opens the spool of a coordinator's process. */
     interface SpoolFactory {
@@ -90,12 +92,20 @@ final class TestCluster {
     TestCluster(int groupCount) {
         ClusterState.Builder state = ClusterState.newBuilder().setEpoch(1).setRetentionMillis(RETENTION.toMillis());
         // The last two nodes are in no group.
-        IntStream.range(0, 4 * groupCount + 2).forEach(index -> state.addMembersBuilder().setId(getId(index)).setAddress(getId(index)).setRole(NodeRole.INTAKE));
-        state.addMembersBuilder().setId(COORDINATOR_ID).setAddress(COORDINATOR_ID).setRole(NodeRole.COORDINATOR);
+        IntStream.range(0, 4 * groupCount + 2)
+                .forEach(index -> state.addMembersBuilder()
+                        .setId(getId(index))
+                        .setAddress(getId(index))
+                        .setRole(NodeRole.INTAKE));
+        state.addMembersBuilder()
+                .setId(COORDINATOR_ID)
+                .setAddress(COORDINATOR_ID)
+                .setRole(NodeRole.COORDINATOR);
         for (int groupId = 0; groupId < groupCount; groupId++) {
             state.addGroupsBuilder()
                     .setId(groupId)
-                    .addAllReplicas(listIds(IntStream.range(4 * groupId, 4 * groupId + 4).toArray()))
+                    .addAllReplicas(listIds(
+                            IntStream.range(4 * groupId, 4 * groupId + 4).toArray()))
                     .addStations(getId(4 * groupId))
                     .setWriteQuorum(3)
                     .setReadQuorum(2);
@@ -126,10 +136,12 @@ final class TestCluster {
         NodeContext context = coordinator.getContext();
         TopologyPinner pinner = onPinned -> context.loop().execute(onPinned);
         writer = new QuorumWriter(context, pinner);
-var clock = new FeedClock(context.loop());
+        var clock = new FeedClock(context.loop());
         try {
-            Spool spool = spoolFactory.openSpool(context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000));
-            log = new DecisionLog(context, spool, writer, clock, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
+            Spool spool = spoolFactory.openSpool(
+                    context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000));
+            log = new DecisionLog(
+                    context, spool, writer, clock, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -164,9 +176,11 @@ var clock = new FeedClock(context.loop());
         node.start(topology, replica);
     }
 
-    void stepIntakeClock(int index, long millis) { intakeByIndex.get(index).node().getLoop().stepWallClock(millis); }
+    void stepIntakeClock(int index, long millis) {
+        intakeByIndex.get(index).node().getLoop().stepWallClock(millis);
+    }
 
-MemoryDisk getDisk(int index) {
+    MemoryDisk getDisk(int index) {
         return intakeByIndex.get(index).disk();
     }
 
@@ -187,11 +201,17 @@ MemoryDisk getDisk(int index) {
                 state,
                 ReconfigureGroup.newBuilder()
                         .setBaseGroupEpoch(state.getGroups(0).getEpoch())
-                        .setConfiguration(GroupConfiguration.newBuilder().addAllReplicas(listIds(indexes)).setWriteQuorum(3).setReadQuorum(2))
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(listIds(indexes))
+                                .setWriteQuorum(3)
+                                .setReadQuorum(2))
                         .build());
         publishTopology(state);
-        waitUntil(() -> IntStream.of(indexes).allMatch(index -> intakeByIndex.get(index).replica().listCopies().stream().anyMatch(GroupCopyProgress::getIsComplete)));
-        publishTopology(state.setEpoch(state.getEpoch() + 1).setGroups(0, GroupChanges.completeChange(state.getGroups(0))));
+        waitUntil(() -> IntStream.of(indexes)
+                .allMatch(index -> intakeByIndex.get(index).replica().listCopies().stream()
+                        .anyMatch(GroupCopyProgress::getIsComplete)));
+        publishTopology(
+                state.setEpoch(state.getEpoch() + 1).setGroups(0, GroupChanges.completeChange(state.getGroups(0))));
         runFor(Duration.ofMillis(100));
     }
 
@@ -229,13 +249,15 @@ MemoryDisk getDisk(int index) {
     }
 
     void recordScreen(String parcel) {
-        assertThat(tryRecord(createDecisions(Decisions.QueryType.SCREEN, List.of(createScan(0, parcel)), RuleMatcher.Match.CLEAR))).isTrue();
+        assertThat(tryRecord(createDecisions(
+                        Decisions.QueryType.SCREEN, List.of(createScan(0, parcel)), RuleMatcher.Match.CLEAR)))
+                .isTrue();
     }
 
     void storeScan(Scan scan) {
         var outcome = new CompletableFuture<Boolean>();
         writer.write(List.of(EncodedScan.of(scan)), SECONDS.toNanos(5), failure -> outcome.complete(failure == null));
-        writer.flush();
+        writer.flushEarly();
         assertThat(await(outcome)).isTrue();
     }
 
@@ -244,20 +266,28 @@ MemoryDisk getDisk(int index) {
     }
 
     ParcelHistory findParcel(String parcel, Instant from) {
-        DecisionsRequest.Builder request = DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true);
+        DecisionsRequest.Builder request =
+                DecisionsRequest.newBuilder().setParcel(parcel).setIsParcelLookup(true);
         if (from != null) {
             request.setFrom(ScanCodec.encodeTime(from));
         }
-        return DecisionCodec.decodeParcel(call(AdminRequest.newBuilder().setDecisions(request)).getDecisions().getReportsList(), from);
+        return DecisionCodec.decodeParcel(
+                call(AdminRequest.newBuilder().setDecisions(request))
+                        .getDecisions()
+                        .getReportsList(),
+                from);
     }
 
     DecisionPage readPage(DecisionFeedRequest request) {
-        return DecisionCodec.decodePage(call(AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request))).getFeed());
+        return DecisionCodec.decodePage(
+                call(AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request)))
+                        .getFeed());
     }
 
     /** Returns the pages from {@code cursor} as one, up to a time at which every record so far has its final feed time. */
     DecisionPage readFeed(String cursor) {
-        return readFeed(DecisionFeedRequest.fromStart().withCursor(cursor), getTime().plusSeconds(10));
+        return readFeed(
+                DecisionFeedRequest.fromStart().withCursor(cursor), getTime().plusSeconds(10));
     }
 
     DecisionPage readFeed(DecisionFeedRequest request, Instant endTime) {
@@ -268,8 +298,11 @@ MemoryDisk getDisk(int index) {
             decisions.addAll(page.decisions());
             gaps.addAll(page.gaps());
             if (page.isCaughtUp() && getTime().isAfter(endTime)) {
-                return new DecisionPage(decisions, gaps, page.cursor(), page.position(), true); }
-            assertThat(getTime()).as("the time while the feed is at %s", page.position()).isBefore(endTime.plusSeconds(60));
+                return new DecisionPage(decisions, gaps, page.cursor(), page.position(), true);
+            }
+            assertThat(getTime())
+                    .as("the time while the feed is at %s", page.position())
+                    .isBefore(endTime.plusSeconds(60));
             next = next.withCursor(page.cursor());
         }
     }
@@ -284,7 +317,8 @@ MemoryDisk getDisk(int index) {
 
     void waitUntilReady() {
         waitUntil(() -> intakeByIndex.values().stream()
-                .allMatch(intake -> intake.node().getLoop().isStopped() || intake.replica().getUnreadyReason() == null));
+                .allMatch(intake ->
+                        intake.node().getLoop().isStopped() || intake.replica().getUnreadyReason() == null));
     }
 
     private void waitUntil(BooleanSupplier condition) {

@@ -1,24 +1,24 @@
 package io.shunt.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionFeedRequest;
-import io.shunt.json.DecisionJson;
-import java.time.Duration;
-import java.util.EnumSet;
-import java.time.Instant;
-import tools.jackson.core.JsonGenerator;
 import io.shunt.api.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.json.DecisionJson;
 import io.shunt.json.ResultJson;
 import io.shunt.json.Rfc3339;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import io.shunt.api.ShuntException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.shunt.api.Verdict;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** Past decisions, by parcel and as a feed. */
 final class DecisionRoutes {
@@ -29,7 +29,13 @@ final class DecisionRoutes {
                 Route.createGet("/v1/decisions", DecisionRoutes::findDecisions, "parcel", "from", "deadline_ms"),
                 Route.createGet("/v1/parcels/{parcel}", DecisionRoutes::findParcel, "from", "deadline_ms"),
                 Route.createGet(
-                        "/v1/decisions/feed", DecisionRoutes::readFeed, "cursor", "wait_ms", "verdict", "partition", "consumer"));
+                        "/v1/decisions/feed",
+                        DecisionRoutes::readFeed,
+                        "cursor",
+                        "wait_ms",
+                        "verdict",
+                        "partition",
+                        "consumer"));
     }
 
     private static CompletableFuture<Reply> findDecisions(Exchange exchange) {
@@ -37,7 +43,8 @@ final class DecisionRoutes {
         Instant from = findStartTime(exchange);
         Duration deadline = getDeadline(exchange);
         return exchange.call(client -> client.findDecisions(parcel, from, deadline))
-                .thenApply(history -> createReply(json -> DecisionJson.writeCoverageFields(json, history), history.decisions()));
+                .thenApply(history ->
+                        createReply(json -> DecisionJson.writeCoverageFields(json, history), history.decisions()));
     }
 
     private static CompletableFuture<Reply> findParcel(Exchange exchange) {
@@ -45,7 +52,8 @@ final class DecisionRoutes {
         Instant from = findStartTime(exchange);
         Duration deadline = getDeadline(exchange);
         return exchange.call(client -> client.findParcel(parcel, from, deadline))
-                .thenApply(history -> createReply(json -> DecisionJson.writeScansAndGaps(json, history), history.decisions()));
+                .thenApply(history ->
+                        createReply(json -> DecisionJson.writeScansAndGaps(json, history), history.decisions()));
     }
 
     private static CompletableFuture<Reply> readFeed(Exchange exchange) {
@@ -70,7 +78,8 @@ final class DecisionRoutes {
             verdicts.add(Stream.of(Verdict.values())
                     .filter(verdict -> ResultJson.formatVerdict(verdict).equals(name))
                     .findFirst()
-                    .orElseThrow(() -> ShuntException.invalidArgument("verdict=\"" + name + "\", expected clear, inspect or block")));
+                    .orElseThrow(() -> ShuntException.invalidArgument(
+                            "verdict=\"" + name + "\", expected clear, inspect or block")));
         }
         return verdicts;
     }

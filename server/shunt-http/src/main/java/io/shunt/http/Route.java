@@ -1,11 +1,10 @@
 package io.shunt.http;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.shunt.protocol.wire.TokenRole;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.shunt.http;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from a request's headers alone whether its body is read, and which route handles it. Thread-safe. */
 final class Router {
@@ -122,7 +121,10 @@ final class Router {
         Route route = routeByPath.get(path);
         return route != null
                 ? route
-                : routeByPath.values().stream().filter(candidate -> candidate.matchesTemplate(path)).findFirst().orElse(null);
+                : routeByPath.values().stream()
+                        .filter(candidate -> candidate.matchesTemplate(path))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private static QueryStringDecoder decodeUri(String target) {

@@ -34,7 +34,7 @@ final class StaticRoutes {
             "console/charts.js",
             "console/fleet.js",
             "console/parcels.js",
-"console/queries.js",
+            "console/queries.js",
             "console/rules.js",
             "console/warnings.js");
 

@@ -30,7 +30,8 @@ class OpenApiTest {
                                                         .asString()
                                                         .substring(1))
                                                 : parameter)
-                                        .filter(parameter -> parameter.get("in").asString().equals("query"))
+                                        .filter(parameter ->
+                                                parameter.get("in").asString().equals("query"))
                                         .map(parameter -> parameter.get("name").asString())
                                         .toList()))));
         List<String> staticPaths =

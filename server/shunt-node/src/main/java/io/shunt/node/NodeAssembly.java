@@ -1,13 +1,5 @@
 package io.shunt.node;
 
-import io.shunt.decisionlog.FeedClock;
-
-import io.shunt.decisionlog.DecisionLog;
-import io.shunt.query.execution.result.DecisionRecorder;
-import io.shunt.decisionlog.history.HistoryService;
-import io.shunt.decisionlog.LocalDecisions;
-import io.shunt.decisionlog.spool.Spool;
-
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
@@ -25,6 +17,11 @@ import io.shunt.catalog.witness.CatalogWitness;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
 import io.shunt.coordinator.admin.StatusReporter;
+import io.shunt.decisionlog.DecisionLog;
+import io.shunt.decisionlog.FeedClock;
+import io.shunt.decisionlog.LocalDecisions;
+import io.shunt.decisionlog.history.HistoryService;
+import io.shunt.decisionlog.spool.Spool;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
@@ -46,6 +43,7 @@ import io.shunt.query.admission.HeapBudget;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.delta.SharedDeltas;
+import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
 import io.shunt.storage.disk.Disk;
@@ -169,11 +167,20 @@ public final class NodeAssembly implements Component {
         long reuseCacheBytes =
                 Math.min((long) (clusterFile.config().reuseCacheMib() * (1 << 20)), resources.getMaxHeapBytes() / 8);
         var feedClock = add(new FeedClock(context.loop()));
-Spool spool = resources.openDecisionSpool(context);
-        DecisionLog decisionLog = spool == null ? null : add(new DecisionLog(context, spool, writer, feedClock, onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
+        Spool spool = resources.openDecisionSpool(context);
+        DecisionLog decisionLog = spool == null
+                ? null
+                : add(new DecisionLog(
+                        context,
+                        spool,
+                        writer,
+                        feedClock,
+                        onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
         boolean isFirstLoop = LoopIds.getLoopIndex(context.nodeId()) == 0;
-        admin.setDecisionSource(new LocalDecisions(context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
-        var history = add(new HistoryService(context, admin, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+        admin.setDecisionSource(new LocalDecisions(
+                context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
+        var history = add(new HistoryService(
+                context, admin, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         Coordinator coordinator = add(new Coordinator(
                 context,
                 policy,
@@ -182,7 +189,10 @@ Spool spool = resources.openDecisionSpool(context);
                 catalog,
                 deltas,
                 catalog,
-                writer, history, observers, decisionLog == null ? DecisionRecorder.NONE : decisionLog));
+                writer,
+                history,
+                observers,
+                decisionLog == null ? DecisionRecorder.NONE : decisionLog));
         drainAction = onIdle -> coordinator.drain(decisionLog == null ? onIdle : () -> decisionLog.drain(onIdle));
     }
 

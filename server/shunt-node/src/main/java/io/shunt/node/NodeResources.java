@@ -1,17 +1,15 @@
 package io.shunt.node;
 
-import io.shunt.coordinator.admin.DecisionSource;
-import io.shunt.decisionlog.spool.Spool;
-
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.coordinator.admin.DecisionSource;
+import io.shunt.decisionlog.spool.Spool;
 import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.QueryObserver;
-import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.disk.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -65,7 +63,8 @@ public interface NodeResources {
     }
 
     /** Returns the spool of a coordinator's event loop, or null if it records no verdicts. */
-    @Nullable Spool openDecisionSpool(NodeContext context) throws IOException;
+    @Nullable
+    Spool openDecisionSpool(NodeContext context) throws IOException;
 
     /** Returns the searches of a coordinator's log from before release 0.4.0, or null if it has none. */
     default @Nullable DecisionSource openLegacyDecisionLog(NodeContext context) throws IOException {

@@ -1,19 +1,19 @@
 package io.shunt.checker;
 
-import java.util.ArrayList;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.Scan;
-import java.util.Set;
 import io.shunt.api.Verdict;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks P9: it compares the verdicts that clients received with the pages of the feed, read from its start to after the last
@@ -32,7 +32,8 @@ public final class DecisionChecker {
             String scanId,
             String parcel,
             Verdict verdict,
-            List<String> ruleIds, List<String> shadowRuleIds,
+            List<String> ruleIds,
+            List<String> shadowRuleIds,
             Map<String, Integer> scores) {}
 
     private record Delivery(Content content, Instant sentAt, Instant receivedAt) {}
@@ -56,7 +57,8 @@ public final class DecisionChecker {
                         row.id(),
                         row.parcel(),
                         row.verdict(),
-                        row.ruleIds(), row.shadowRuleIds(),
+                        row.ruleIds(),
+                        row.shadowRuleIds(),
                         row.scores());
                 deliveries.add(new Delivery(content, sentAt, receivedAt));
             }
@@ -75,17 +77,19 @@ public final class DecisionChecker {
                     decision.scan().id(),
                     decision.scan().parcel(),
                     decision.match().verdict(),
-                    decision.match().ruleIds(), decision.match().shadowRuleIds(),
+                    decision.match().ruleIds(),
+                    decision.match().shadowRuleIds(),
                     decision.scores());
-            boolean isRepeat = !scansByContent.computeIfAbsent(content, _ -> new HashSet<>()).add(decision.scan());
+            boolean isRepeat = !scansByContent
+                    .computeIfAbsent(content, _ -> new HashSet<>())
+                    .add(decision.scan());
             Content earlier = contentByDecisionId.put(decision.decisionId(), content);
             if (isRepeat ? !content.equals(earlier) : earlier != null) {
-                addViolation("decision_id=%s does not identify the record %s".formatted(decision.decisionId(), content));
+                addViolation(
+                        "decision_id=%s does not identify the record %s".formatted(decision.decisionId(), content));
             }
         }
     }
-
-    
 
     /**
      * Returns the first violations.
@@ -103,7 +107,8 @@ public final class DecisionChecker {
         return List.copyOf(violations);
     }
 
-    private static boolean isExcused(Delivery delivery, DecisionHistory.Gap gap, Map<String, List<Instant>> lossTimesByCoordinator) {
+    private static boolean isExcused(
+            Delivery delivery, DecisionHistory.Gap gap, Map<String, List<Instant>> lossTimesByCoordinator) {
         return (gap.from() == null || !gap.from().isAfter(delivery.receivedAt()))
                 && (gap.to() == null || !gap.to().isBefore(delivery.sentAt()))
                 && lossTimesByCoordinator.getOrDefault(gap.coordinator(), List.of()).stream()

@@ -18,6 +18,6 @@ public enum Promise {
     P7,
     /** A confirmed scan is in every later sweep that selects it. */
     P8,
-/** Every delivered verdict has a record, unless a machine or disk was lost and a gap covers it. */
-P9
+    /** Every delivered verdict has a record, unless a machine or disk was lost and a gap covers it. */
+    P9
 }

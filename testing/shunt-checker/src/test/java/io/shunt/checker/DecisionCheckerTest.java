@@ -1,42 +1,59 @@
 package io.shunt.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import io.shunt.api.QueryResult;
 import io.shunt.api.ResultRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
-import org.junit.jupiter.api.Test;
 import io.shunt.api.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class DecisionCheckerTest {
     private static final Instant TIME = Instant.parse("2027-01-08T09:00:00Z");
     private static final Scan SCAN = Scan.builder("intake-0", "1", TIME, "P").build();
-    private static final DecisionHistory.Gap GAP = new DecisionHistory.Gap("coordinator-0", TIME, TIME.plusSeconds(5), "crash");
+    private static final DecisionHistory.Gap GAP =
+            new DecisionHistory.Gap("coordinator-0", TIME, TIME.plusSeconds(5), "crash");
     private static final Map<String, List<Instant>> LOSS = Map.of("coordinator-0", List.of(TIME.plusSeconds(1)));
 
     @Test
     void acceptsRepeatsOfARecord() {
-        assertThat(check(List.of(createDecision("a", "screen", 8), createDecision("a", "screen", 8)), List.of(), Map.of())).isEmpty();
+        assertThat(check(
+                        List.of(createDecision("a", "screen", 8), createDecision("a", "screen", 8)),
+                        List.of(),
+                        Map.of()))
+                .isEmpty();
     }
 
     @Test
     void rejectsARecordOfAnotherTypeOrVersion() {
-        assertThat(check(List.of(createDecision("a", "sweep", 8), createDecision("b", "screen", 9)), List.of(), Map.of()))
+        assertThat(check(
+                        List.of(createDecision("a", "sweep", 8), createDecision("b", "screen", 9)),
+                        List.of(),
+                        Map.of()))
                 .extracting(Violation::promise)
                 .containsExactly(Promise.P9);
     }
 
     @Test
     void rejectsTwoIdsOfOneRecordAndOneIdOfTwoRecords() {
-        assertThat(check(List.of(createDecision("a", "screen", 8), createDecision("b", "screen", 8)), List.of(), Map.of())).hasSize(1);
-        assertThat(check(List.of(createDecision("a", "screen", 8), createDecision("a", "screen", 9)), List.of(), Map.of())).hasSize(1);
+        assertThat(check(
+                        List.of(createDecision("a", "screen", 8), createDecision("b", "screen", 8)),
+                        List.of(),
+                        Map.of()))
+                .hasSize(1);
+        assertThat(check(
+                        List.of(createDecision("a", "screen", 8), createDecision("a", "screen", 9)),
+                        List.of(),
+                        Map.of()))
+                .hasSize(1);
     }
 
     @Test
@@ -48,15 +65,21 @@ class DecisionCheckerTest {
         assertThat(check(List.of(), List.of(laterGap), LOSS)).hasSize(1);
     }
 
-    private static List<Violation> check(List<Decision> decisions, List<DecisionHistory.Gap> gaps, Map<String, List<Instant>> losses) {
+    private static List<Violation> check(
+            List<Decision> decisions, List<DecisionHistory.Gap> gaps, Map<String, List<Instant>> losses) {
         var row = new ResultRow(new RowKey(1, 2), "intake-0", "1", "P", Verdict.CLEAR, List.of(), Map.of());
         var checker = new DecisionChecker();
-        checker.addResult("screen", new QueryResult("ff", 8, 1, 0, Map.of(), Map.of(), List.of(row), null), TIME, TIME.plusMillis(50));
+        checker.addResult(
+                "screen",
+                new QueryResult("ff", 8, 1, 0, Map.of(), Map.of(), List.of(row), null),
+                TIME,
+                TIME.plusMillis(50));
         checker.addPage(new DecisionPage(decisions, gaps, "", TIME, true));
         return checker.finish(losses);
     }
 
     private static Decision createDecision(String id, String type, long ruleVersion) {
-        return new Decision(id, "coordinator-0", type, TIME, "ff", ruleVersion, 3, RuleMatcher.Match.CLEAR, Map.of(), "", SCAN);
+        return new Decision(
+                id, "coordinator-0", type, TIME, "ff", ruleVersion, 3, RuleMatcher.Match.CLEAR, Map.of(), "", SCAN);
     }
 }

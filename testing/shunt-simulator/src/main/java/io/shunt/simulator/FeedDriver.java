@@ -1,30 +1,30 @@
 package io.shunt.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.protocol.wire.AdminRequest;
-import io.shunt.workload.load.Caller;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.CompletableFuture;
-import io.shunt.checker.DecisionChecker;
-import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionPage;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import io.shunt.api.QueryResult;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
-import io.shunt.client.ScreenResult;
 import io.shunt.api.SweepRequest;
+import io.shunt.checker.DecisionChecker;
 import io.shunt.checker.Violation;
-import io.shunt.testkit.VirtualScheduler;
+import io.shunt.client.ScreenResult;
 import io.shunt.client.WireClient;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.testkit.VirtualScheduler;
+import io.shunt.workload.load.Caller;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Follows the decision feed with one cursor through the faults of a run, and compares it with every result of the load. */
 final class FeedDriver {
@@ -37,7 +37,7 @@ final class FeedDriver {
     private final DecisionChecker checker = new DecisionChecker();
     private DecisionFeedRequest request = DecisionFeedRequest.fromStart().withMaxWait(Duration.ofMillis(500));
     /** When the last request that reached the end of the feed was sent. */
-private long caughtUpNanos;
+    private long caughtUpNanos;
 
     FeedDriver(SimulatedCluster cluster, VirtualScheduler scheduler) {
         this.cluster = cluster;
@@ -71,7 +71,8 @@ private long caughtUpNanos;
 
     <T> CompletableFuture<T> observeCall(String type, CompletableFuture<T> call, Function<T, QueryResult> getResult) {
         Instant sentAt = toTime(scheduler.nanoTime()).truncatedTo(ChronoUnit.MILLIS);
-        var _ = call.thenAccept(answer -> checker.addResult(type, getResult.apply(answer), sentAt, toTime(scheduler.nanoTime())));
+        var _ = call.thenAccept(
+                answer -> checker.addResult(type, getResult.apply(answer), sentAt, toTime(scheduler.nanoTime())));
         return call;
     }
 
@@ -80,24 +81,33 @@ private long caughtUpNanos;
         long endNanos = scheduler.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
         scheduler.runFor(Duration.ofSeconds(3));
         while (scheduler.nanoTime() < endNanos
-                && cluster.getMachines().stream().anyMatch(machine -> machine.readGauge("decision_log_backlog_bytes") > 0)) {
+                && cluster.getMachines().stream()
+                        .anyMatch(machine -> machine.readGauge("decision_log_backlog_bytes") > 0)) {
             scheduler.runFor(Duration.ofSeconds(1));
         }
         long confirmedNanos = scheduler.nanoTime();
         boolean hasCaughtUp = scheduler.runUntil(() -> caughtUpNanos > confirmedNanos + SECONDS.toNanos(1), endNanos);
         Map<String, List<Instant>> lossTimesByCoordinator = new HashMap<>();
-        cluster.getMachines().forEach(machine -> lossTimesByCoordinator.put(
-                machine.getNode().id(), machine.getSpoolLossNanos().stream().map(FeedDriver::toTime).toList()));
+        cluster.getMachines()
+                .forEach(machine -> lossTimesByCoordinator.put(
+                        machine.getNode().id(),
+                        machine.getSpoolLossNanos().stream()
+                                .map(FeedDriver::toTime)
+                                .toList()));
         return hasCaughtUp
-                ? checker.finish(lossTimesByCoordinator).stream().map(Violation::toString).toList()
+                ? checker.finish(lossTimesByCoordinator).stream()
+                        .map(Violation::toString)
+                        .toList()
                 : List.of("liveness: the feed has not caught up after the faults ended");
     }
 
     /** The client's own method decodes on another thread. */
     private void readPage(SimulatedCluster.Client client) {
-        AdminRequest message = AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request)).build();
+        AdminRequest message = AdminRequest.newBuilder()
+                .setFeed(DecisionCodec.encodeFeedRequest(request))
+                .build();
         long sentNanos = scheduler.nanoTime();
-var _ = WireClient.of(client.api()).callAdmin(message, TIMEOUT).whenComplete((response, failure) -> {
+        var _ = WireClient.of(client.api()).callAdmin(message, TIMEOUT).whenComplete((response, failure) -> {
             if (failure == null) {
                 DecisionPage page = DecisionCodec.decodePage(response.getFeed());
                 checker.addPage(page);

@@ -1,14 +1,13 @@
 package io.shunt.simulator;
 
-import io.shunt.decisionlog.spool.MemorySpool;
-import io.shunt.decisionlog.spool.Spool;
-
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.coordinator.Coordinator;
+import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.decisionlog.spool.Spool;
 import io.shunt.node.NodeAssembly;
 import io.shunt.node.NodeResources;
 import io.shunt.node.config.Address;
@@ -58,9 +57,10 @@ final class Machine {
     private final List<SlowRequest> slowRequests = new ArrayList<>();
     private MemoryDisk disk = new MemoryDisk();
     private WitnessStore witnessStore = new WitnessStore.InMemory();
-private MemorySpool.Files spoolFiles = new MemorySpool.Files();
-/** When the spool may have lost records, on the virtual clock. */
-private final List<Long> spoolLossNanos = new ArrayList<>();
+    private MemorySpool.Files spoolFiles = new MemorySpool.Files();
+    /** When the spool may have lost records, on the virtual clock. */
+    private final List<Long> spoolLossNanos = new ArrayList<>();
+
     private FaultSettings settings = FaultSettings.NONE;
     private long retiredCpuNanos;
     private boolean paused;
@@ -94,9 +94,11 @@ private final List<Long> spoolLossNanos = new ArrayList<>();
         return slowRequests;
     }
 
-    List<Long> getSpoolLossNanos() { return spoolLossNanos; }
+    List<Long> getSpoolLossNanos() {
+        return spoolLossNanos;
+    }
 
-FaultSettings getSettings() {
+    FaultSettings getSettings() {
         return settings;
     }
 
@@ -194,8 +196,8 @@ FaultSettings getSettings() {
         }
         if (losesPower) {
             disk.losePower(random);
-spoolFiles.losePower();
-spoolLossNanos.add(environment.scheduler().nanoTime());
+            spoolFiles.losePower();
+            spoolLossNanos.add(environment.scheduler().nanoTime());
         }
         loops.clear();
     }
@@ -208,8 +210,8 @@ spoolLossNanos.add(environment.scheduler().nanoTime());
     void replaceDisk(Fault.Disk state, int snapshotId) {
         if (state != Fault.Disk.KEEP) {
             witnessStore = new WitnessStore.InMemory();
-spoolFiles = new MemorySpool.Files();
-spoolLossNanos.add(environment.scheduler().nanoTime());
+            spoolFiles = new MemorySpool.Files();
+            spoolLossNanos.add(environment.scheduler().nanoTime());
         }
         if (state != Fault.Disk.KEEP && node.role() == Role.CATALOG) {
             environment.consensus().replaceDisk(node.id(), state, snapshotId);
@@ -345,7 +347,8 @@ spoolLossNanos.add(environment.scheduler().nanoTime());
 
         @Override
         public Spool openDecisionSpool(NodeContext context) {
-            return new MemorySpool(spoolFiles, createExecutor("decision-spool"), LoopIds.getLoopIndex(context.nodeId()) == 0);
+            return new MemorySpool(
+                    spoolFiles, createExecutor("decision-spool"), LoopIds.getLoopIndex(context.nodeId()) == 0);
         }
 
         @Override

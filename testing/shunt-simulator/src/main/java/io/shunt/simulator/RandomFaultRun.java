@@ -47,7 +47,7 @@ public record RandomFaultRun(
             Simulation simulation = new Simulation(scenario);
             UnreliableCluster cluster = new UnreliableCluster(simulation.getCluster(), scenario.workload());
             simulation.getFeed().start();
-cluster.degradeNetwork();
+            cluster.degradeNetwork();
             RandomGenerator random = scenario.workload().createRandom("membership", 0);
             Cancellable churn =
                     random.nextInt(3) == 0 ? MembershipChurn.start(simulation.getCluster(), random) : () -> {};
@@ -87,7 +87,7 @@ cluster.degradeNetwork();
                     .forEach(group ->
                             failures.add("liveness: the change of group %d has not ended".formatted(group.getId())));
             failures.addAll(findSuspectingCoordinators(simulation));
-failures.addAll(simulation.getFeed().finish());
+            failures.addAll(simulation.getFeed().finish());
             return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             StringWriter stackTrace = new StringWriter();

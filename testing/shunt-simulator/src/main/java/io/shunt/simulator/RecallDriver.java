@@ -66,17 +66,21 @@ final class RecallDriver {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
         steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
-        return simulation.getFeed().observeCall("recall", client.api().recall(request.ignoreScorerChange()), result -> result).whenComplete((result, failure) -> {
-            long endNanos = getTimeNanos();
-            if (failure == null) {
-                newestVersion = result.ruleVersion();
-                steps.add(new Step(endNanos, _ -> requireNonNull(query.get()).complete(endNanos, result)));
-            } else {
-                steps.add(new Step(
-                        endNanos,
-                        _ -> requireNonNull(query.get()).fail(endNanos, ((ShuntException) failure).getCode())));
-            }
-        });
+        return simulation
+                .getFeed()
+                .observeCall("recall", client.api().recall(request.ignoreScorerChange()), result -> result)
+                .whenComplete((result, failure) -> {
+                    long endNanos = getTimeNanos();
+                    if (failure == null) {
+                        newestVersion = result.ruleVersion();
+                        steps.add(new Step(
+                                endNanos, _ -> requireNonNull(query.get()).complete(endNanos, result)));
+                    } else {
+                        steps.add(new Step(
+                                endNanos,
+                                _ -> requireNonNull(query.get()).fail(endNanos, ((ShuntException) failure).getCode())));
+                    }
+                });
     }
 
     private long getTimeNanos() {

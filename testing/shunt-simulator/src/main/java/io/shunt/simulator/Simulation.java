@@ -54,7 +54,7 @@ public final class Simulation {
     private final ScanGenerator generator;
     private final MeasurementSampler sampler;
     private final ControlDriver control;
-private final FeedDriver feed;
+    private final FeedDriver feed;
     private final MemoryHistory controlHistory;
     private final List<MemoryHistory> loadHistories = new ArrayList<>();
     private final List<CompletableFuture<?>> driverCompletions = new ArrayList<>();
@@ -85,13 +85,18 @@ private final FeedDriver feed;
                 Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).plusNanos(scheduler.nanoTime()));
         sampler = new MeasurementSampler(scheduler, cluster.getMachines(), clients, workload, originNanos);
         RowPredictor predictor = new RowPredictor(generator);
-feed = new FeedDriver(cluster, scheduler);
+        feed = new FeedDriver(cluster, scheduler);
         List<LoadDriver> drivers = new ArrayList<>();
         for (int index = 0; index < clientCount; index++) {
             SimulatedCluster.Client client = clients.get(index);
             MemoryHistory history = new MemoryHistory(predictor);
             drivers.add(new LoadDriver(
-                    generator, index, new Session(client.loop(), history, originNanos), scenario.checksInvariants() ? feed.observeCaller(Caller.of(client.api())) : Caller.of(client.api())));
+                    generator,
+                    index,
+                    new Session(client.loop(), history, originNanos),
+                    scenario.checksInvariants()
+                            ? feed.observeCaller(Caller.of(client.api()))
+                            : Caller.of(client.api())));
             loadHistories.add(history);
             driverCompletions.add(drivers.getLast().start());
         }
@@ -121,9 +126,11 @@ feed = new FeedDriver(cluster, scheduler);
     }
 
     /** It sees the results of the load only if the scenario checks invariants. */
-FeedDriver getFeed() { return feed; }
+    FeedDriver getFeed() {
+        return feed;
+    }
 
-SimulatedCluster getCluster() {
+    SimulatedCluster getCluster() {
         return cluster;
     }
 

@@ -1,23 +1,23 @@
 package io.shunt.cli.history;
 
-import java.io.ByteArrayOutputStream;
-import io.shunt.json.DecisionJson;
 import io.shunt.api.DecisionPage;
-import java.util.zip.Deflater;
+import io.shunt.json.DecisionJson;
+import io.shunt.json.JsonOutput;
 import io.shunt.protocol.file.DurableFiles;
-import java.time.Duration;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
-import tools.jackson.core.JsonGenerator;
-import io.shunt.json.JsonOutput;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.nio.file.StandardOpenOption;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes the feed to numbered gzip files, with a gzip member for each page. The state file has the cursor and the length of the open
@@ -66,7 +66,8 @@ final class ArchiveSink implements FeedSink {
         // A rotation saves the next number before it renames the file.
         publishFile(fileNumber - 1);
         if (Files.exists(getFile(fileNumber, ""))) {
-            throw new IOException("file=%s exists, but file=%s does not account for it".formatted(getFile(fileNumber, ""), getStateFile()));
+            throw new IOException("file=%s exists, but file=%s does not account for it"
+                    .formatted(getFile(fileNumber, ""), getStateFile()));
         }
         Path openFile = getFile(fileNumber, OPEN_SUFFIX);
         if (fileBytes == 0) {
@@ -75,7 +76,8 @@ final class ArchiveSink implements FeedSink {
         }
         try (FileChannel channel = FileChannel.open(openFile, StandardOpenOption.WRITE)) {
             if (channel.size() < fileBytes) {
-                throw new IOException("file=%s has size_bytes=%d, expected at least %d".formatted(openFile, channel.size(), fileBytes));
+                throw new IOException("file=%s has size_bytes=%d, expected at least %d"
+                        .formatted(openFile, channel.size(), fileBytes));
             }
             channel.truncate(fileBytes).force(true);
         }

@@ -1,14 +1,15 @@
 package io.shunt.cli.history;
 
-import java.io.Closeable;
 import io.shunt.api.DecisionPage;
+import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Where {@code shunt decisions follow} writes the feed, and keeps its cursor. */
 interface FeedSink extends Closeable {
     /** Returns the saved cursor, or null to start at the oldest record. */
-    @Nullable String findCursor();
+    @Nullable
+    String findCursor();
 
     /** Writes the page as JSON Lines, and then saves its cursor. */
     void writePage(DecisionPage page) throws IOException;

@@ -1,26 +1,25 @@
 package io.shunt.cli.history;
 
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionPage;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.api.Verdict;
+import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.TextTable;
+import io.shunt.client.ShuntClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import io.shunt.cli.ConnectionOptions;
-import io.shunt.api.DecisionFeedRequest;
-import io.shunt.api.DecisionPage;
-import java.time.Duration;
-import java.util.EnumSet;
-import io.shunt.api.ErrorCode;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.Set;
-import io.shunt.client.ShuntClient;
-import io.shunt.api.ShuntException;
-import io.shunt.cli.TextTable;
-import io.shunt.api.Verdict;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,10 +36,13 @@ public final class FollowCommand implements Callable<Integer> {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration STALL_WARNING_INTERVAL = Duration.ofSeconds(30);
     /** A record is in the feed within this long after its verdict, while its replicas can be reached. */
-private static final Duration FEED_LAG = Duration.ofSeconds(1);
+    private static final Duration FEED_LAG = Duration.ofSeconds(1);
 
     private static final Set<ErrorCode> TRANSIENT_CODES = EnumSet.of(
-            ErrorCode.CATALOG_UNAVAILABLE, ErrorCode.INPUT_UNAVAILABLE, ErrorCode.DEADLINE_EXCEEDED, ErrorCode.OVERLOADED);
+            ErrorCode.CATALOG_UNAVAILABLE,
+            ErrorCode.INPUT_UNAVAILABLE,
+            ErrorCode.DEADLINE_EXCEEDED,
+            ErrorCode.OVERLOADED);
 
     @Spec
     private CommandSpec spec;
@@ -60,13 +62,23 @@ private static final Duration FEED_LAG = Duration.ofSeconds(1);
             description = "For standard output: saves the cursor after each page, and continues from it.")
     private @Nullable Path cursorFile;
 
-    @Option(names = "--rotate-mib", paramLabel = "N", description = "Starts the next file at this size. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rotate-mib",
+            paramLabel = "N",
+            description = "Starts the next file at this size. Default: ${DEFAULT-VALUE}.")
     private int rotateMib = 256;
 
-    @Option(names = "--rotate-s", paramLabel = "N", description = "Starts the next file at this age. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rotate-s",
+            paramLabel = "N",
+            description = "Starts the next file at this age. Default: ${DEFAULT-VALUE}.")
     private int rotateSeconds = 3_600;
 
-    @Option(names = "--verdict", paramLabel = "VERDICT", split = ",", description = "Selects clear, inspect or block. Default: all.")
+    @Option(
+            names = "--verdict",
+            paramLabel = "VERDICT",
+            split = ",",
+            description = "Selects clear, inspect or block. Default: all.")
     private List<Verdict> verdicts = new ArrayList<>();
 
     @Option(
@@ -78,19 +90,24 @@ private static final Duration FEED_LAG = Duration.ofSeconds(1);
     @Option(
             names = "--consumer",
             paramLabel = "NAME",
-            description = "The name under which the cluster reports this consumer's backlog. Default: archive with --output-directory, else none.")
+            description =
+                    "The name under which the cluster reports this consumer's backlog. Default: archive with --output-directory, else none.")
     private @Nullable String consumer;
 
-    @Option(names = "--until-now", description = "Ends after the verdicts that precede the command's start, and fails instead of retrying.")
+    @Option(
+            names = "--until-now",
+            description = "Ends after the verdicts that precede the command's start, and fails instead of retrying.")
     private boolean endsAtStartTime;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (outputDirectory != null && cursorFile != null) {
-            throw new IllegalArgumentException("--cursor-file is only for standard output; --output-directory saves its own cursor");
+            throw new IllegalArgumentException(
+                    "--cursor-file is only for standard output; --output-directory saves its own cursor");
         }
         if (rotateMib < 1 || rotateSeconds < 1) {
-            throw new IllegalArgumentException("--rotate-mib=%d and --rotate-s=%d, expected at least 1".formatted(rotateMib, rotateSeconds));
+            throw new IllegalArgumentException(
+                    "--rotate-mib=%d and --rotate-s=%d, expected at least 1".formatted(rotateMib, rotateSeconds));
         }
         DecisionFeedRequest request = DecisionFeedRequest.fromStart()
                 .withMaxWait(endsAtStartTime ? Duration.ZERO : MAX_WAIT)
@@ -108,7 +125,8 @@ private static final Duration FEED_LAG = Duration.ofSeconds(1);
     }
 
     /** Reads the next page while it writes the current one. */
-    private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink) throws IOException, InterruptedException {
+    private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink)
+            throws IOException, InterruptedException {
         if (endsAtStartTime) {
             Thread.sleep(FEED_LAG);
         }
@@ -124,9 +142,13 @@ private static final Duration FEED_LAG = Duration.ofSeconds(1);
                 continue;
             }
             sink.writePage(page);
-            page.gaps().forEach(gap -> printWarning("the feed has a gap of %s: %s".formatted(gap.coordinator(), gap.reason())));
-            if (endsAtStartTime && page.isCaughtUp()) { return; }
-if (!page.position().equals(position)) {
+            page.gaps()
+                    .forEach(gap ->
+                            printWarning("the feed has a gap of %s: %s".formatted(gap.coordinator(), gap.reason())));
+            if (endsAtStartTime && page.isCaughtUp()) {
+                return;
+            }
+            if (!page.position().equals(position)) {
                 position = page.position();
                 progressNanos = System.nanoTime();
             } else if (System.nanoTime() - progressNanos >= STALL_WARNING_INTERVAL.toNanos()) {
@@ -149,7 +171,9 @@ if (!page.position().equals(position)) {
         try {
             return page.join();
         } catch (CompletionException e) {
-            if (endsAtStartTime || !(e.getCause() instanceof ShuntException failure) || !TRANSIENT_CODES.contains(failure.getCode())) {
+            if (endsAtStartTime
+                    || !(e.getCause() instanceof ShuntException failure)
+                    || !TRANSIENT_CODES.contains(failure.getCode())) {
                 throw e;
             }
             printWarning(failure.getCode() + ": " + failure.getMessage() + "; retrying");

@@ -1,28 +1,29 @@
 package io.shunt.cli.history;
 
-import java.util.concurrent.Callable;
-import io.shunt.cli.ConnectionOptions;
 import io.shunt.api.DecisionHistory;
-import io.shunt.json.DecisionJson;
-import java.io.IOException;
-import java.time.Instant;
-import io.shunt.json.JsonOutput;
 import io.shunt.api.Limits;
-import org.jspecify.annotations.Nullable;
 import io.shunt.api.ParcelHistory;
-import io.shunt.client.ShuntClient;
+import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.cli.TimeOptions;
-
+import io.shunt.client.ShuntClient;
+import io.shunt.json.DecisionJson;
+import io.shunt.json.JsonOutput;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.Model.CommandSpec;
 
 /** {@code shunt parcel}. */
-@Command(name = "parcel", description = "Prints a parcel's retained scans and verdicts as JSON, with what could not be searched.")
+@Command(
+        name = "parcel",
+        description = "Prints a parcel's retained scans and verdicts as JSON, with what could not be searched.")
 public final class ParcelCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

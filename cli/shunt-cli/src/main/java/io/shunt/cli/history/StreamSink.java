@@ -1,15 +1,15 @@
 package io.shunt.cli.history;
 
-import io.shunt.json.DecisionJson;
 import io.shunt.api.DecisionPage;
-import io.shunt.protocol.file.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import tools.jackson.core.JsonGenerator;
+import io.shunt.json.DecisionJson;
 import io.shunt.json.JsonOutput;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import io.shunt.protocol.file.DurableFiles;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** Writes the feed to standard output. After a crash, the last page can be repeated. */
 final class StreamSink implements FeedSink {
@@ -20,7 +20,9 @@ final class StreamSink implements FeedSink {
     StreamSink(PrintWriter output, @Nullable Path cursorFile) throws IOException {
         this.output = output;
         this.cursorFile = cursorFile;
-        savedCursor = cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile).strip() : null;
+        savedCursor = cursorFile != null && Files.exists(cursorFile)
+                ? Files.readString(cursorFile).strip()
+                : null;
     }
 
     @Override

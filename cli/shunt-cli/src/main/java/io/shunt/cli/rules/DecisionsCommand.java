@@ -1,37 +1,32 @@
 package io.shunt.cli.rules;
 
 import io.shunt.api.Conditions;
-import java.util.Objects;
-import io.shunt.api.Rule;
-
-import picocli.CommandLine;
-import io.shunt.cli.history.FollowCommand;
-import io.shunt.cli.history.ParcelCommand;
-
-import io.shunt.decisionlog.OfflineSearch;
-
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.Limits;
+import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.cli.TimeOptions;
+import io.shunt.cli.history.FollowCommand;
+import io.shunt.cli.history.ParcelCommand;
 import io.shunt.client.ShuntClient;
-
+import io.shunt.decisionlog.OfflineSearch;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
 import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +35,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code shunt decisions}. */
-@Command(name = "decisions", description = "Finds a parcel's past verdicts and reproduces them, or follows all verdicts.", subcommands = FollowCommand.class)
+@Command(
+        name = "decisions",
+        description = "Finds a parcel's past verdicts and reproduces them, or follows all verdicts.",
+        subcommands = FollowCommand.class)
 public final class DecisionsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -96,7 +94,8 @@ public final class DecisionsCommand implements Callable<Integer> {
     private DecisionHistory findHistory() throws IOException {
         Instant fromTime = from == null ? null : TimeOptions.parseTime("--from", from, Instant.now());
         if (!logDirectories.isEmpty()) {
-            return OfflineSearch.findByParcel(logDirectories, parcel, fromTime); }
+            return OfflineSearch.findByParcel(logDirectories, parcel, fromTime);
+        }
         try (ShuntClient client = connection.createClient()) {
             return client.findDecisions(parcel, fromTime, Limits.MAX_DEADLINE).join();
         }
@@ -119,14 +118,15 @@ public final class DecisionsCommand implements Callable<Integer> {
         try (Catalog catalog = new Catalog(connection)) {
             RuleIndex index = null;
             long indexedVersion = 0;
-List<String> scorerNames = List.of();
+            List<String> scorerNames = List.of();
             for (Decision decision : decisions) {
                 if (index == null || decision.ruleVersion() != indexedVersion) {
                     indexedVersion = decision.ruleVersion();
                     List<Rule> rules = catalog.getRules(indexedVersion).rules();
                     scorerNames = rules.stream()
                             .filter(rule -> rule.conditions().minScore() != null)
-                            .map(rule -> Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER))
+                            .map(rule ->
+                                    Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER))
                             .distinct()
                             .toList();
                     index = RuleIndex.build(rules, scorerNames, selectMatcher(decision));
@@ -134,7 +134,9 @@ List<String> scorerNames = List.of();
                 // A record has no score of an on_demand scorer that its row did not need.
                 Match match = index.match(
                         decision.scan(),
-                        scorerNames.stream().mapToInt(name -> decision.scores().getOrDefault(name, Integer.MIN_VALUE)).toArray());
+                        scorerNames.stream()
+                                .mapToInt(name -> decision.scores().getOrDefault(name, Integer.MIN_VALUE))
+                                .toArray());
                 if (!isReproduced(decision, match)) {
                     throw new IOException("query_id=%s is not reproduced: rule_version=%d gives %s%s"
                             .formatted(

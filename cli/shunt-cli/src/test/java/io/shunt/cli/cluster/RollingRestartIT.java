@@ -1,14 +1,11 @@
 package io.shunt.cli.cluster;
 
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.StatusCommand;
-import io.shunt.decisionlog.DecisionLog;
 import io.shunt.launcher.ProcessFile;
 import io.shunt.node.config.ClusterSpec;
 import java.io.IOException;
@@ -16,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,8 +160,8 @@ class RollingRestartIT {
         assertThat(answeredParcels).isNotEmpty();
         CLUSTER.getProcesses().stop(coordinatorIds);
         CLUSTER.start(coordinatorIds.toArray(String[]::new));
-TestCluster.waitUntilAsserted(() -> assertThat(readLoggedParcels()).as("parcels with a record").containsAll(answeredParcels));
-        
+        TestCluster.waitUntilAsserted(() ->
+                assertThat(readLoggedParcels()).as("parcels with a record").containsAll(answeredParcels));
     }
 
     private void assertStoppedCleanly(String nodeId) throws IOException {

@@ -1,20 +1,21 @@
 package io.shunt.cli.history;
 
-import io.shunt.api.DecisionHistory;
-import io.shunt.api.DecisionPage;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.DecisionPage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveSinkTest {
     @TempDir
@@ -46,7 +47,9 @@ class ArchiveSinkTest {
             sink.writePage(createPage("second"));
         }
         Files.delete(directory.resolve("decisions-0000000001.jsonl.gz"));
-        Files.move(directory.resolve("decisions-0000000002.jsonl.gz"), directory.resolve("decisions-0000000002.jsonl.gz.open"));
+        Files.move(
+                directory.resolve("decisions-0000000002.jsonl.gz"),
+                directory.resolve("decisions-0000000002.jsonl.gz.open"));
 
         try (ArchiveSink sink = openSink(1)) {
             sink.writePage(createPage("third"));
@@ -76,7 +79,12 @@ class ArchiveSinkTest {
     }
 
     private static DecisionPage createPage(String name) {
-        return new DecisionPage(List.of(), List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)), name, Instant.EPOCH, true);
+        return new DecisionPage(
+                List.of(),
+                List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)),
+                name,
+                Instant.EPOCH,
+                true);
     }
 
     private static String formatLine(String name) {
@@ -84,7 +92,8 @@ class ArchiveSinkTest {
     }
 
     private List<String> readFile(int number) throws IOException {
-        try (var input = new GZIPInputStream(Files.newInputStream(directory.resolve("decisions-%010d.jsonl.gz".formatted(number))))) {
+        try (var input = new GZIPInputStream(
+                Files.newInputStream(directory.resolve("decisions-%010d.jsonl.gz".formatted(number))))) {
             return new String(input.readAllBytes(), UTF_8).lines().toList();
         }
     }

@@ -108,8 +108,9 @@ final class ApiCaller {
 
     private Outcome call(String target, String requestBody) {
         HttpResponse<String> response = send(target, requestBody);
-        JsonNode operation =
-                document.get("paths").get(target.split("\\?", -1)[0].replaceFirst("^/v1/parcels/.*", "/v1/parcels/{parcel}")).get(requestBody == null ? "get" : "post");
+        JsonNode operation = document.get("paths")
+                .get(target.split("\\?", -1)[0].replaceFirst("^/v1/parcels/.*", "/v1/parcels/{parcel}"))
+                .get(requestBody == null ? "get" : "post");
         JsonNode body = JSON.readTree(response.body());
         if (response.statusCode() != 200) {
             assertMatchesSchema(body, document.at("/components/responses/Error"));

@@ -1,7 +1,5 @@
 package io.shunt.cli.query;
 
-import org.junit.jupiter.api.io.TempDir;
-
 import static io.shunt.cli.query.ApiCaller.JSON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -46,6 +44,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Walks the HTTP contract on real processes. Each case uses its own second of scan times. */
@@ -251,7 +250,8 @@ class HttpContractIT {
         assertThat(listValues(history, "scans", "parcel")).containsExactly("parcel-fed/ä");
         assertThat(listValues(history, "decisions", "query_id")).containsExactly(queryId);
         assertThat(history.get("gaps")).isEmpty();
-        assertThat(JSON.readTree(CLUSTER.run("parcel", "parcel-fed/ä").output())).isEqualTo(history);
+        assertThat(JSON.readTree(CLUSTER.run("parcel", "parcel-fed/ä").output()))
+                .isEqualTo(history);
         String decisionId = history.at("/decisions/0/decision_id").asString();
         List<String> decisionIds = new ArrayList<>();
         String cursor = "";
@@ -264,7 +264,8 @@ class HttpContractIT {
             cursor = page.get("cursor").asString();
         }
         assertThat(decisionIds).contains(decisionId);
-        for (String query : List.of("cursor=" + cursor.substring(1), "verdict=blocked", "partition=2/2", "wait_ms=30001", "consumer=%22")) {
+        for (String query : List.of(
+                "cursor=" + cursor.substring(1), "verdict=blocked", "partition=2/2", "wait_ms=30001", "consumer=%22")) {
             api.get("/v1/decisions/feed?" + query).assertError(400, "INVALID_ARGUMENT");
         }
         String cursorFile = directory.resolve("cursor").toString();
@@ -621,7 +622,8 @@ class HttpContractIT {
 
     @Test
     void exportsEveryMetricThatTheDashboardAlertsAndManualName() {
-        String cursor = api.get("/v1/decisions/feed").assertSuccess().get("cursor").asString();
+        String cursor =
+                api.get("/v1/decisions/feed").assertSuccess().get("cursor").asString();
         api.get("/v1/decisions/feed?consumer=metrics&cursor=" + cursor).assertSuccess();
         TestCluster.waitUntilAsserted(() -> {
             String text = api.getText("/metrics/cluster");

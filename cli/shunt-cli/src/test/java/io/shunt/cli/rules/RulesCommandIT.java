@@ -282,9 +282,11 @@ class RulesCommandIT {
 
         assertThat(assertSucceeds(CLUSTER.run("decisions", "LOG-1", "--reproduce")))
                 .contains("rule_version=" + baseVersion + ": block (r100)", "Reproduced");
-        String dataDirectory = CLUSTER.getDirectory().getDataDirectory("intake-0").toString();
-        TestCluster.waitUntilAsserted(() -> assertThat(assertSucceeds(TestCluster.runCommand("decisions", "LOG-1", "--log", dataDirectory)))
-                .contains("block (r100)"));
+        String dataDirectory =
+                CLUSTER.getDirectory().getDataDirectory("intake-0").toString();
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(assertSucceeds(TestCluster.runCommand("decisions", "LOG-1", "--log", dataDirectory)))
+                        .contains("block (r100)"));
         assertFails(CLUSTER.run("decisions", "LOG-2"), "no record of parcel=LOG-2");
         String parcel = "@" + directory.resolve("rules.txt");
         assertFails(CLUSTER.run("decisions", parcel), "no record of parcel=" + parcel);

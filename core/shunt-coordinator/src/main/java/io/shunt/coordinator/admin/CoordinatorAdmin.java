@@ -80,7 +80,9 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
         this.reporter = new StatusReporter(context, unreadyReason, this::extendReport);
         this.collector = new ReportCollector(context, this::collectOwnReport);
         this.decisionCollector = new DecisionCollector(context.loop(), collector);
-        this.decisionSource = _ -> DecisionCodec.createEmptyReport(nodeId, "the decision log is turned off").setFinished(true).build();
+        this.decisionSource = _ -> DecisionCodec.createEmptyReport(nodeId, "the decision log is turned off")
+                .setFinished(true)
+                .build();
         loopAdmins.add(context.loop(), this);
     }
 
@@ -213,7 +215,8 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case READINESS, FEED, KIND_NOT_SET -> throw ShuntException.invalidArgument("the admin request has no known kind");
+            case READINESS, FEED, KIND_NOT_SET ->
+                throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }
 

@@ -113,7 +113,8 @@ final class DecisionCollector {
                     putReport(nodeId, reply.report().getDecisions());
                 }
                 int newMissCount = reply == null ? missCount + 1 : 0;
-                if (reply == null ? newMissCount < (request.getDecisions().getIsParcelLookup() ? 1 : MAX_MISSED_POLL_COUNT)
+                if (reply == null
+                        ? newMissCount < (request.getDecisions().getIsParcelLookup() ? 1 : MAX_MISSED_POLL_COUNT)
                         : !reply.report().getDecisions().getFinished()) {
                     loop.schedule(pollIntervalNanos, () -> pollCoordinator(nodeId, newMissCount));
                 } else if (++endedCount == reportByNode.size()) {
@@ -146,8 +147,11 @@ final class DecisionCollector {
                 if (!search.hasFrom() || !ScanCodec.decodeTime(search.getFrom()).isAfter(endTime)) {
                     reports.add(DecisionReport.newBuilder()
                             .setCoordinator(removal.getId())
-                            .addGaps(DecisionCodec.encodeGap(
-                                    null, endTime, "the coordinator was removed; search its data directory with --log for records that it has not replicated"))
+                            .addGaps(
+                                    DecisionCodec.encodeGap(
+                                            null,
+                                            endTime,
+                                            "the coordinator was removed; search its data directory with --log for records that it has not replicated"))
                             .build());
                 }
             }

@@ -10,17 +10,15 @@ import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.ScanRecord;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Parses and filters stored records. */
 public final class DecisionBatches {
     /** The score of a scorer that did not run. */
-public static final int ABSENT_SCORE = Integer.MIN_VALUE;
+    public static final int ABSENT_SCORE = Integer.MIN_VALUE;
 
-private DecisionBatches() {}
+    private DecisionBatches() {}
 
     public static DecisionBatch parse(ByteString batch) {
         try {

@@ -1,35 +1,34 @@
 package io.shunt.protocol.codec;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.api.Decision;
 import io.shunt.api.DecisionFeedRequest;
-import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
+import io.shunt.api.ParcelHistory;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
+import io.shunt.api.Verdict;
+import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.wire.DecisionGap;
+import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.Locale;
-import java.util.Objects;
-import io.shunt.api.ParcelHistory;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
-import io.shunt.api.Scan;
-import java.util.Set;
-
-import io.shunt.api.Decision;
-import io.shunt.api.DecisionHistory;
-import io.shunt.api.RuleMatcher;
-import io.shunt.api.Verdict;
-import io.shunt.protocol.wire.DecisionReport;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts past decisions to and from their wire form. */
@@ -72,7 +71,7 @@ public final class DecisionCodec {
     }
 
     /** Keeps the earliest copy of each record, and omits what precedes {@code from} unless that is null. */
-public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullable Instant from) {
+    public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullable Instant from) {
         List<Decision> decisions = new ArrayList<>();
         List<DecisionHistory.Log> logs = new ArrayList<>();
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
@@ -92,10 +91,14 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
         }
         Set<String> decisionIds = new HashSet<>();
         decisions.removeIf(decision -> !decisionIds.add(decision.decisionId()));
-        return new DecisionHistory(List.copyOf(decisions), List.copyOf(logs), gaps.stream().distinct().toList());
+        return new DecisionHistory(
+                List.copyOf(decisions),
+                List.copyOf(logs),
+                gaps.stream().distinct().toList());
     }
 
-    public static ParcelHistory decodeParcel(List<DecisionReport> reports, @Nullable Instant from) { DecisionHistory history = mergeReports(reports, from);
+    public static ParcelHistory decodeParcel(List<DecisionReport> reports, @Nullable Instant from) {
+        DecisionHistory history = mergeReports(reports, from);
         List<Scan> scans = reports.stream()
                 .flatMap(report -> report.getScansList().stream())
                 .distinct()
@@ -111,7 +114,10 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
                 .setConsumer(Objects.requireNonNullElse(request.consumer(), ""))
                 .setWaitMillis((int) request.maxWait().toMillis())
                 .setFilter(FeedFilter.newBuilder()
-                        .addAllVerdicts(request.verdicts().stream().sorted().map(Verdict::name).toList())
+                        .addAllVerdicts(request.verdicts().stream()
+                                .sorted()
+                                .map(Verdict::name)
+                                .toList())
                         .setPartitionIndex(request.partitionIndex())
                         .setPartitionCount(request.partitionCount()))
                 .build();
@@ -122,7 +128,11 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
         response.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
         return new DecisionPage(
-                List.copyOf(decisions), List.copyOf(gaps), response.getCursor(), Instant.EPOCH.plusNanos(response.getPositionNanos()), response.getIsCaughtUp());
+                List.copyOf(decisions),
+                List.copyOf(gaps),
+                response.getCursor(),
+                Instant.EPOCH.plusNanos(response.getPositionNanos()),
+                response.getIsCaughtUp());
     }
 
     private static DecisionHistory.Gap decodeGap(String source, DecisionGap gap) {
@@ -150,10 +160,15 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
                         queryId,
                         query.getRuleVersion(),
                         query.getMatchingVersion(),
-                        new RuleMatcher.Match(DecisionBatches.getVerdict(row), List.copyOf(row.getRuleIdsList()), List.copyOf(row.getShadowRuleIdsList()), row.getIsShadowTruncated()),
+                        new RuleMatcher.Match(
+                                DecisionBatches.getVerdict(row),
+                                List.copyOf(row.getRuleIdsList()),
+                                List.copyOf(row.getShadowRuleIdsList()),
+                                row.getIsShadowTruncated()),
                         decodeScores(query, row),
                         scorerDigest,
-                        parser.decode(row.getScan()), row.getOmittedRuleCount()));
+                        parser.decode(row.getScan()),
+                        row.getOmittedRuleCount()));
             }
         }
     }
@@ -170,7 +185,8 @@ public static DecisionHistory mergeReports(List<DecisionReport> reports, @Nullab
 
     /** Hashes what every attempt of a query with this outcome has in common. Archives rely on the ids, so this never changes. */
     private static String computeDecisionId(QueryDecisions query, RowDecision row) {
-        ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES + 2 + row.getScan().size())
+        ByteBuffer content = ByteBuffer.allocate(
+                        3 * Long.BYTES + 2 + row.getScan().size())
                 .putLong(query.getQueryId())
                 .putLong(query.getRuleVersion())
                 .putLong(query.getScorerDigest())

@@ -1,11 +1,10 @@
 package io.shunt.storage.store;
 
-import io.shunt.protocol.runtime.EventLoop;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.storage.retention.RetentionWindow;
 
 /**
@@ -23,18 +22,18 @@ public final class FeedHorizon {
     public static final long MAX_LEAD_NANOS = MINUTES.toNanos(5);
 
     private static final long LEASE_NANOS = SECONDS.toNanos(4);
-/** The time that a row has on its way here. */
-private static final long CLOCK_MARGIN_NANOS = MILLISECONDS.toNanos(250);
+    /** The time that a row has on its way here. */
+    private static final long CLOCK_MARGIN_NANOS = MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
-private final DurableState state;
+    private final DurableState state;
     private final RetentionWindow window;
     private long horizonNanos;
-private long clockNanos;
-private long clockReadNanos;
+    private long clockNanos;
+    private long clockReadNanos;
 
     FeedHorizon(EventLoop loop, DurableState state, RetentionWindow window) {
-this.loop = loop;
+        this.loop = loop;
         this.state = state;
         this.window = window;
     }
@@ -54,8 +53,9 @@ this.loop = loop;
     /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
     public boolean tryAdvanceClock(long feedNanos) {
         long wallNanos = MILLISECONDS.toNanos(loop.wallTimeMillis());
-if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + 2 * MAX_LEAD_NANOS) {
-            // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse every row.
+        if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + 2 * MAX_LEAD_NANOS) {
+            // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse
+            // every row.
             clockNanos = 0;
             horizonNanos = 0;
             state.restoredFeedLeaseNanos = 0;
@@ -78,7 +78,8 @@ if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallN
     }
 
     /** Raises the horizon for a read, and returns false if {@code feedNanos} is too far ahead of this node's clock. */
-    public boolean tryRaise(long feedNanos) { if (!tryAdvanceClock(feedNanos)) {
+    public boolean tryRaise(long feedNanos) {
+        if (!tryAdvanceClock(feedNanos)) {
             return false;
         }
         horizonNanos = Math.max(getNanos(), feedNanos);
@@ -99,7 +100,7 @@ if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallN
     /** Takes the lease of a peer, which may have acknowledged fences that this node has missed or forgotten. */
     public void adoptLease(long leaseNanos) {
         horizonNanos = Math.max(getNanos(), leaseNanos);
-raiseLease(leaseNanos);
+        raiseLease(leaseNanos);
     }
 
     private void raiseLease(long leaseNanos) {

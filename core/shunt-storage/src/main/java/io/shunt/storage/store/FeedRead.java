@@ -30,7 +30,7 @@ final class FeedRead implements HistoryReader.Read {
     private final FeedQuery query;
     private final List<HistoryPage.Row> rows = new ArrayList<>();
     private final long endNanos;
-private long toNanos;
+    private long toNanos;
     private long readBytes;
     private boolean isPlanned;
 

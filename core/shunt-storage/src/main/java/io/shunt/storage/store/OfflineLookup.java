@@ -1,9 +1,9 @@
 package io.shunt.storage.store;
 
-import io.shunt.storage.disk.Disk;
 import io.shunt.protocol.wire.HistoryPage;
-import java.io.IOException;
 import io.shunt.protocol.wire.ParcelQuery;
+import io.shunt.storage.disk.Disk;
+import java.io.IOException;
 
 /** Finds a parcel's records in the segments of a stopped intake node. It reads all of them, and changes no file. */
 public final class OfflineLookup {
@@ -13,7 +13,9 @@ public final class OfflineLookup {
         var read = new ParcelRead(ParcelRead.ANY_GROUP_ID, query, Long.MIN_VALUE);
         var blocks = new BlockReader(disk);
         for (int id : Segment.parseIds(disk.listFiles())) {
-            Segment segment = IndexDelta.compute(id, 0, disk.read(Segment.formatFileName(id), 0, ScanStore.MAX_SEGMENT_BYTES)).segment();
+            Segment segment = IndexDelta.compute(
+                            id, 0, disk.read(Segment.formatFileName(id), 0, ScanStore.MAX_SEGMENT_BYTES))
+                    .segment();
             blocks.readRows(segment, 0, segment.length, read::addRow);
         }
         return read.createPage().build();

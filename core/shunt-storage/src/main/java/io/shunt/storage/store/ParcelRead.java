@@ -28,9 +28,9 @@ final class ParcelRead implements HistoryReader.Read {
     private static final int MAX_SINGLE_TIME_BYTES = 8 << 20;
 
     /** Selects the rows of every group. */
-static final int ANY_GROUP_ID = -1;
+    static final int ANY_GROUP_ID = -1;
 
-private final int groupId;
+    private final int groupId;
     private final ParcelQuery query;
     private final int parcelHash;
     private final long retainedFromNanos;

@@ -500,7 +500,9 @@ public final class ScanStore implements SegmentWriter.Owner {
         }
         segments.put(segment.id, segment);
         index.apply(delta, state.getWatermarkSecond(), /* loaded= */ true);
-        segment.extents.getExtents().stream().filter(Extent::hasDecisions).forEach(extent -> feedHorizon.recordRow(extent.maxNanos));
+        segment.extents.getExtents().stream()
+                .filter(Extent::hasDecisions)
+                .forEach(extent -> feedHorizon.recordRow(extent.maxNanos));
         listener.onStationsChanged(segment.stations);
         unloadedSegmentIds.removeFirst();
         loadNextSegment();

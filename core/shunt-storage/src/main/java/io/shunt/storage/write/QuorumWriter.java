@@ -179,6 +179,11 @@ public final class QuorumWriter implements Component, ScanWriter {
         startWrite(List.of(row), /* refusal= */ null, timeoutNanos, onOutcome);
     }
 
+    /** Flushes between the regular flushes, whose interval stays as it is. */
+    public void flushEarly() {
+        flush(flushIntervalNanos);
+    }
+
     /** {@code listener} is called before a group's queued rows are sent, and may add decision rows of that group to them. */
     public void setFlushListener(Consumer<ReplicaGroup> listener) {
         flushListener = listener;

@@ -1,15 +1,15 @@
 package io.shunt.decisionlog.history;
 
-import java.util.Arrays;
-import java.util.Base64;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.FeedCursor;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.FeedRequest;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import io.shunt.api.ShuntException;
 
 /** The text form of a {@link FeedCursor}. It ends with a checksum, because a damaged position would skip records. */
 final class FeedCursors {
@@ -42,9 +42,15 @@ final class FeedCursors {
         }
         // Each part of the whole feed can continue from the whole feed's position.
         if (cursor.getPartitionCount() > 1
-                && (cursor.getPartitionIndex() != filter.getPartitionIndex() || cursor.getPartitionCount() != filter.getPartitionCount())) {
-            throw ShuntException.invalidArgument("cursor belongs to partition=%d/%d, but the request has partition=%d/%d"
-                    .formatted(cursor.getPartitionIndex(), cursor.getPartitionCount(), filter.getPartitionIndex(), filter.getPartitionCount()));
+                && (cursor.getPartitionIndex() != filter.getPartitionIndex()
+                        || cursor.getPartitionCount() != filter.getPartitionCount())) {
+            throw ShuntException.invalidArgument(
+                    "cursor belongs to partition=%d/%d, but the request has partition=%d/%d"
+                            .formatted(
+                                    cursor.getPartitionIndex(),
+                                    cursor.getPartitionCount(),
+                                    filter.getPartitionIndex(),
+                                    filter.getPartitionCount()));
         }
         return cursor.toBuilder()
                 .setPartitionIndex(filter.getPartitionIndex())
@@ -54,9 +60,12 @@ final class FeedCursors {
 
     private static @Nullable FeedCursor parse(String text) {
         try {
-            byte[] bytes = text.length() > MAX_LENGTH ? new byte[0] : Base64.getUrlDecoder().decode(text);
+            byte[] bytes = text.length() > MAX_LENGTH
+                    ? new byte[0]
+                    : Base64.getUrlDecoder().decode(text);
             byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-            boolean isIntact = content.length > 0 && ByteBuffer.wrap(bytes).getInt(content.length) == computeChecksum(content);
+            boolean isIntact =
+                    content.length > 0 && ByteBuffer.wrap(bytes).getInt(content.length) == computeChecksum(content);
             return isIntact ? FeedCursor.parseFrom(content) : null;
         } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
             return null;

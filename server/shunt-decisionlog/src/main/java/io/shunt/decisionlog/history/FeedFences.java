@@ -1,24 +1,23 @@
 package io.shunt.decisionlog.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.RowKey;
 import io.shunt.decisionlog.FeedClock;
-
-import java.util.OptionalLong;
-
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.shunt.storage.row.DecisionRows;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.EventLoop;
-import java.util.HashMap;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.write.QuorumWriter;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.shunt.storage.write.QuorumWriter;
-import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.api.RowKey;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Closes a group's feed up to a time, with a fence that a write quorum acknowledges. The replicas then confirm no row with an
@@ -34,10 +33,12 @@ final class FeedFences {
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
     private static final class Fence {
-        
+
         final long startNanos;
         final List<Consumer<OptionalLong>> waiters = new ArrayList<>();
-        @Nullable OptionalLong outcome;
+
+        @Nullable
+        OptionalLong outcome;
 
         Fence(long startNanos) {
             this.startNanos = startNanos;
@@ -46,11 +47,11 @@ final class FeedFences {
 
     private final EventLoop loop;
     private final QuorumWriter writer;
-private final FeedClock clock;
+    private final FeedClock clock;
     private final Map<Integer, Fence> fenceByGroupId = new HashMap<>();
 
     FeedFences(EventLoop loop, QuorumWriter writer, FeedClock clock) {
-this.clock = clock;
+        this.clock = clock;
         this.loop = loop;
         this.writer = writer;
     }
@@ -73,21 +74,25 @@ this.clock = clock;
     /** A replica refuses a fence until it has saved a lease for it. */
     private void writeFence(ReplicaGroup group, Fence fence) {
         long feedNanos = clock.getFeedNanos(group) - LAG_NANOS;
-var row = new EncodedScan(
+        var row = new EncodedScan(
                 group.getStations(0), Instant.EPOCH.plusNanos(feedNanos), new RowKey(0, 0), DecisionRows.FENCE_PAYLOAD);
         long endNanos = fence.startNanos + TIMEOUT_NANOS;
-        writer.writeDecisionRow(row, endNanos - loop.nanoTime(), failure -> loop.execute(() -> {
-            // The replies may have corrected the estimate of the group's clock.
-            boolean isOutdated = clock.getFeedNanos(group) - feedNanos > 2 * LAG_NANOS + loop.nanoTime() - fence.startNanos;
-            if ((failure != null || isOutdated) && loop.nanoTime() + RETRY_NANOS < endNanos) {
-                loop.schedule(RETRY_NANOS, () -> writeFence(group, fence));
-                return;
-            }
-            OptionalLong outcome = failure == null ? OptionalLong.of(feedNanos) : OptionalLong.empty();
-            fence.outcome = outcome;
-            fence.waiters.forEach(waiter -> waiter.accept(outcome));
-            fence.waiters.clear();
-        }));
-        loop.execute(writer::flush);
+        writer.writeDecisionRow(
+                row,
+                endNanos - loop.nanoTime(),
+                failure -> loop.execute(() -> {
+                    // The replies may have corrected the estimate of the group's clock.
+                    boolean isOutdated =
+                            clock.getFeedNanos(group) - feedNanos > 2 * LAG_NANOS + loop.nanoTime() - fence.startNanos;
+                    if ((failure != null || isOutdated) && loop.nanoTime() + RETRY_NANOS < endNanos) {
+                        loop.schedule(RETRY_NANOS, () -> writeFence(group, fence));
+                        return;
+                    }
+                    OptionalLong outcome = failure == null ? OptionalLong.of(feedNanos) : OptionalLong.empty();
+                    fence.outcome = outcome;
+                    fence.waiters.forEach(waiter -> waiter.accept(outcome));
+                    fence.waiters.clear();
+                }));
+        loop.execute(writer::flushEarly);
     }
 }

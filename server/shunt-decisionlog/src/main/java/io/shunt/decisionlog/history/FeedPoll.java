@@ -1,39 +1,41 @@
 package io.shunt.decisionlog.history;
 
-import java.util.Comparator;
-import java.util.function.Consumer;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.Limits;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.codec.DecisionCodec;
-import java.time.Duration;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.FeedCursor;
 import io.shunt.protocol.wire.FeedFilter;
-import io.shunt.storage.store.FeedHorizon;
 import io.shunt.protocol.wire.FeedQuery;
 import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
-import java.util.HashSet;
 import io.shunt.protocol.wire.HistoryPage;
 import io.shunt.protocol.wire.HistoryRequest;
-import java.time.Instant;
-import io.shunt.api.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.shunt.protocol.wire.RemovedCoordinator;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.store.FeedHorizon;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import io.shunt.protocol.Topology;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request for the feed. In each round it closes every group, and unites the pages of a read quorum. It ends after the first round
  * that finds a record or a gap, or when its wait ends. Only the event loop calls it.
  */
 final class FeedPoll {
-    static final String PURGED_EARLY_REASON = "rows were purged before the end of their retention, because clocks were wrong";
+    static final String PURGED_EARLY_REASON =
+            "rows were purged before the end of their retention, because clocks were wrong";
 
     private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MIN_GROUP_PAGE_BYTES = 64 << 10;
@@ -55,8 +57,9 @@ final class FeedPoll {
     private boolean hasReadGroup;
     /** Some group's page of this round ended before its fence. */
     private boolean hasMore;
-private int caughtUpCount;
-private int groupCount;
+
+    private int caughtUpCount;
+    private int groupCount;
 
     /** {@code onFinished} gets null if no group could be read. */
     FeedPoll(
@@ -95,8 +98,8 @@ private int groupCount;
                 .toList();
         hasReadGroup |= groups.isEmpty();
         hasMore = false;
-caughtUpCount = 0;
-groupCount = groups.size();
+        caughtUpCount = 0;
+        groupCount = groups.size();
         pendingCount = groups.size() + 1;
         int maxBytes = Math.max(MIN_GROUP_PAGE_BYTES, MAX_PAGE_BYTES / pendingCount);
         groups.forEach(group -> fences.closeGroup(group, closedNanos -> {
@@ -113,7 +116,8 @@ groupCount = groups.size();
         long reportedMillis = cursor.getRemovalsThroughMillis();
         for (RemovedCoordinator removal : topology.getState().getRemovedCoordinatorsList()) {
             if (removal.getRemovedAtMillis() > reportedMillis) {
-                cursor.setRemovalsThroughMillis(Math.max(cursor.getRemovalsThroughMillis(), removal.getRemovedAtMillis()));
+                cursor.setRemovalsThroughMillis(
+                        Math.max(cursor.getRemovalsThroughMillis(), removal.getRemovedAtMillis()));
                 addGap(
                         removal.getId(),
                         null,
@@ -125,15 +129,20 @@ groupCount = groups.size();
 
     /** Reads in the epoch that confirmed the fence, or a later one. */
     private void readGroup(ReplicaGroup fencedGroup, long closedNanos, int maxBytes) {
-        ReplicaGroup group = Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
+        ReplicaGroup group =
+                Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
         long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
         if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
             cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
-            addGap(GroupReader.formatName(group), null, null, "the cursor is ahead of the clocks, so the feed starts again at the oldest record");
+            addGap(
+                    GroupReader.formatName(group),
+                    null,
+                    null,
+                    "the cursor is ahead of the clocks, so the feed starts again at the oldest record");
             fromNanos = 0;
         }
         if (fromNanos >= closedNanos) {
-caughtUpCount++;
+            caughtUpCount++;
             hasReadGroup = true;
             finishGroup();
             return;
@@ -148,7 +157,10 @@ caughtUpCount++;
             if (pages.isEmpty()) {
                 finishGroup();
             } else if (addPages(group, query, pages)) {
-                readFutureRows(group, query, pages.stream().mapToLong(HistoryPage::getEndNanos).max().orElseThrow());
+                readFutureRows(
+                        group,
+                        query,
+                        pages.stream().mapToLong(HistoryPage::getEndNanos).max().orElseThrow());
             } else {
                 hasMore = true;
                 finishGroup();
@@ -159,13 +171,18 @@ caughtUpCount++;
     /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
     private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, long endNanos) {
         long fromNanos = Math.max(
-                fencedQuery.getToNanos() + FeedHorizon.MAX_LEAD_NANOS, cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
+                fencedQuery.getToNanos() + FeedHorizon.MAX_LEAD_NANOS,
+                cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
         if (fromNanos >= endNanos) {
             caughtUpCount++;
             finishGroup();
             return;
         }
-        FeedQuery query = fencedQuery.toBuilder().setFromNanos(fromNanos).setToNanos(endNanos).setIsUnfenced(true).build();
+        FeedQuery query = fencedQuery.toBuilder()
+                .setFromNanos(fromNanos)
+                .setToNanos(endNanos)
+                .setIsUnfenced(true)
+                .build();
         read(group, query, pages -> {
             pages.stream().mapToLong(HistoryPage::getToNanos).min().ifPresent(toNanos -> {
                 addRows(pages, toNanos);
@@ -177,17 +194,26 @@ caughtUpCount++;
     }
 
     private void read(ReplicaGroup group, FeedQuery query, Consumer<List<HistoryPage>> onPages) {
-        reader.read(group, HistoryRequest.newBuilder().setFeed(query), Math.min(deadlineNanos, loop.nanoTime() + READ_TIMEOUT_NANOS), onPages);
+        reader.read(
+                group,
+                HistoryRequest.newBuilder().setFeed(query),
+                Math.min(deadlineNanos, loop.nanoTime() + READ_TIMEOUT_NANOS),
+                onPages);
     }
 
     /** Returns whether the pages reach the end of the query. */
-private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        long fromNanos = pages.stream().mapToLong(HistoryPage::getFromNanos).max().orElseThrow();
+    private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
+        long fromNanos =
+                pages.stream().mapToLong(HistoryPage::getFromNanos).max().orElseThrow();
         long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElseThrow();
         String name = GroupReader.formatName(group);
         Instant from = Instant.EPOCH.plusNanos(query.getFromNanos());
         if (fromNanos > query.getFromNanos() && query.getFromNanos() != 0) {
-            addGap(name, from, Instant.EPOCH.plusNanos(fromNanos), "the retention ended before the cursor reached these records");
+            addGap(
+                    name,
+                    from,
+                    Instant.EPOCH.plusNanos(fromNanos),
+                    "the retention ended before the cursor reached these records");
         } else if (pages.stream().anyMatch(HistoryPage::getLacksPurgedRows)) {
             addGap(name, from, Instant.EPOCH.plusNanos(toNanos), PURGED_EARLY_REASON);
         }
@@ -228,9 +254,11 @@ private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> 
         } else {
             Topology topology = topologySource.get();
             boolean hasUnreadGroup = topology.getState().getGroupsList().stream()
-                    .anyMatch(group -> !topology.isGroupEmpty(group.getId()) && !cursor.containsPositionNanosByGroupId(group.getId()));
+                    .anyMatch(group -> !topology.isGroupEmpty(group.getId())
+                            && !cursor.containsPositionNanosByGroupId(group.getId()));
             onFinished.accept(response.setCursor(FeedCursors.encode(cursor.build()))
-                    .setIsCaughtUp(caughtUpCount == groupCount).setPositionNanos(hasUnreadGroup ? 0 : getPositionNanos())
+                    .setIsCaughtUp(caughtUpCount == groupCount)
+                    .setPositionNanos(hasUnreadGroup ? 0 : getPositionNanos())
                     .build());
         }
     }

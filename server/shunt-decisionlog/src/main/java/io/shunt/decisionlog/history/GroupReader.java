@@ -1,31 +1,32 @@
 package io.shunt.decisionlog.history;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.shunt.protocol.runtime.Cancellable;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import java.util.Deque;
-import io.shunt.protocol.wire.Envelope;
-import io.shunt.protocol.runtime.EventLoop;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.GroupChanges;
-import java.util.HashSet;
-import io.shunt.protocol.wire.HistoryPage;
-import io.shunt.protocol.wire.HistoryReply;
-import io.shunt.protocol.wire.HistoryRequest;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.Network;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.HistoryPage;
+import io.shunt.protocol.wire.HistoryReply;
+import io.shunt.protocol.wire.HistoryRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
-import java.util.Set;
 import io.shunt.protocol.wire.StorageMessage;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Gets the pages of a read quorum of a replica group. Only the event loop calls it. */
 final class GroupReader {
@@ -45,7 +46,11 @@ final class GroupReader {
         long retryNanos = FIRST_RETRY_NANOS;
         Cancellable timer = () -> {};
 
-        Read(ReplicaGroup group, HistoryRequest.Builder request, long deadlineNanos, Consumer<List<HistoryPage>> onPages) {
+        Read(
+                ReplicaGroup group,
+                HistoryRequest.Builder request,
+                long deadlineNanos,
+                Consumer<List<HistoryPage>> onPages) {
             this.group = group;
             this.request = request;
             this.deadlineNanos = deadlineNanos;
@@ -74,7 +79,9 @@ final class GroupReader {
                 return;
             }
             if (unaskedIds.isEmpty()) {
-                group.getReplicasList().stream().filter(id -> !pageByNodeId.containsKey(id)).forEach(unaskedIds::add);
+                group.getReplicasList().stream()
+                        .filter(id -> !pageByNodeId.containsKey(id))
+                        .forEach(unaskedIds::add);
             }
             scheduleRetry();
             while (!unaskedIds.isEmpty()) {
@@ -122,7 +129,11 @@ final class GroupReader {
     }
 
     /** Calls {@code onPages} once in a later event, with no page if too few members answer by {@code deadlineNanos}. */
-    void read(ReplicaGroup group, HistoryRequest.Builder request, long deadlineNanos, Consumer<List<HistoryPage>> onPages) {
+    void read(
+            ReplicaGroup group,
+            HistoryRequest.Builder request,
+            long deadlineNanos,
+            Consumer<List<HistoryPage>> onPages) {
         request.setRequestId(loop.random().nextLong()).setGroup(GroupChanges.createRange(group));
         var read = new Read(group, request, deadlineNanos, onPages);
         readById.put(request.getRequestId(), read);
@@ -150,7 +161,8 @@ final class GroupReader {
 
     void onDisconnect(Peer peer) {
         for (Read read : List.copyOf(readById.values())) {
-            if (read.group.getReplicasList().contains(peer.getId()) && network.getPeer(peer.getId()).equals(peer)) {
+            if (read.group.getReplicasList().contains(peer.getId())
+                    && network.getPeer(peer.getId()).equals(peer)) {
                 read.recordFailure(peer.getId());
             }
         }

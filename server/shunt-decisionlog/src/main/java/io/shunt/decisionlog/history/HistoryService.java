@@ -1,35 +1,35 @@
 package io.shunt.decisionlog.history;
 
-import io.shunt.decisionlog.FeedClock;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.coordinator.AdminHandler;
-import io.shunt.protocol.wire.AdminRequest;
-import io.shunt.protocol.wire.AdminResponse;
-import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.wire.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import io.shunt.protocol.runtime.Component;
-import java.util.function.Consumer;
-import io.shunt.protocol.wire.DecisionReports;
-import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.protocol.wire.Envelope;
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.wire.Failure;
+import io.shunt.api.ShuntException;
+import io.shunt.coordinator.AdminHandler;
+import io.shunt.decisionlog.FeedClock;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.wire.FeedRequest;
-import java.util.HashSet;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
-import io.shunt.storage.write.QuorumWriter;
-import java.util.Set;
-import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionReports;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.TokenGrant;
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.TopologyPinner;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.shunt.storage.write.QuorumWriter;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Answers parcel lookups and the feed on one event loop of a coordinator, and passes other requests on. */
 public final class HistoryService implements Component, AdminHandler {
@@ -49,7 +49,8 @@ public final class HistoryService implements Component, AdminHandler {
     private int pollCount;
 
     /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
-    public HistoryService(NodeContext context, AdminHandler admin, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
+    public HistoryService(
+            NodeContext context, AdminHandler admin, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
         this.context = context;
         this.loop = context.loop();
         this.admin = admin;
@@ -57,7 +58,9 @@ public final class HistoryService implements Component, AdminHandler {
         reader = new GroupReader(context);
         fences = new FeedFences(loop, writer, clock);
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
-            context.metrics().registerGauge("retention_seconds", () -> topology.getState().getRetentionMillis() / 1e3);
+            context.metrics()
+                    .registerGauge(
+                            "retention_seconds", () -> topology.getState().getRetentionMillis() / 1e3);
         }
     }
 
@@ -82,18 +85,28 @@ public final class HistoryService implements Component, AdminHandler {
 
     @Override
     public void handle(
-            AdminRequest request, TokenGrant grant, long timeoutNanos, Consumer<AdminResponse> onResponse, Consumer<Failure> onFailure) {
+            AdminRequest request,
+            TokenGrant grant,
+            long timeoutNanos,
+            Consumer<AdminResponse> onResponse,
+            Consumer<Failure> onFailure) {
         long deadlineNanos = loop.nanoTime() + timeoutNanos - Math.min(timeoutNanos / 8, MILLISECONDS.toNanos(500));
         try {
             switch (request.getKindCase()) {
                 case DECISIONS -> {
                     checkCapacity(lookupCount, "parcel lookups");
-                    // A record that its coordinator no longer has at this step is confirmed, and so is found by the next.
+                    // A record that its coordinator no longer has at this step is confirmed, and so is found by the
+                    // next.
                     admin.handle(
                             request,
                             grant,
                             timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
-                            reports -> lookUpParcel(request.getDecisions(), reports.getDecisions(), deadlineNanos, onResponse, onFailure),
+                            reports -> lookUpParcel(
+                                    request.getDecisions(),
+                                    reports.getDecisions(),
+                                    deadlineNanos,
+                                    onResponse,
+                                    onFailure),
                             onFailure);
                 }
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
@@ -117,27 +130,33 @@ public final class HistoryService implements Component, AdminHandler {
             timer.cancel();
             if (!hasPin) {
                 lookupCount--;
-                onFailure.accept(Failures.create(ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time"));
+                onFailure.accept(Failures.create(
+                        ErrorCode.CATALOG_UNAVAILABLE,
+                        "cause=pin: no majority of the catalog replicas answered in time"));
                 return;
             }
             new ParcelLookup(request, coordinatorReports, reports -> {
                         lookupCount--;
-                        onResponse.accept(AdminResponse.newBuilder().setDecisions(reports).build());
+                        onResponse.accept(
+                                AdminResponse.newBuilder().setDecisions(reports).build());
                     })
                     .start(topology, reader, deadlineNanos);
         });
         pinner.pinTopology(() -> isPinned.complete(true));
     }
 
-    private void readFeed(FeedRequest request, long deadlineNanos, Consumer<AdminResponse> onResponse, Consumer<Failure> onFailure) {
+    private void readFeed(
+            FeedRequest request, long deadlineNanos, Consumer<AdminResponse> onResponse, Consumer<Failure> onFailure) {
         checkCapacity(pollCount, "reads of the feed");
-        if (!request.getConsumer().isEmpty() && !Topology.NAME_PATTERN.matcher(request.getConsumer()).matches()) {
+        if (!request.getConsumer().isEmpty()
+                && !Topology.NAME_PATTERN.matcher(request.getConsumer()).matches()) {
             throw ShuntException.invalidArgument("consumer does not match the pattern " + Topology.NAME_PATTERN);
         }
         var poll = new FeedPoll(loop, fences, reader, () -> topology, request, deadlineNanos, response -> {
             pollCount--;
             if (response == null) {
-                onFailure.accept(Failures.create(ErrorCode.INPUT_UNAVAILABLE, "no replica group has a write quorum and a read quorum"));
+                onFailure.accept(Failures.create(
+                        ErrorCode.INPUT_UNAVAILABLE, "no replica group has a write quorum and a read quorum"));
             } else {
                 onResponse.accept(AdminResponse.newBuilder().setFeed(response).build());
             }

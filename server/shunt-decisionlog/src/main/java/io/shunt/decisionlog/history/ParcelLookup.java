@@ -1,25 +1,24 @@
 package io.shunt.decisionlog.history;
 
-import java.util.function.Consumer;
+import io.shunt.api.Limits;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionReports;
 import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.HistoryPage;
 import io.shunt.protocol.wire.HistoryRequest;
-import java.time.Instant;
-import io.shunt.api.Limits;
-import java.util.List;
 import io.shunt.protocol.wire.ParcelQuery;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.row.Rows;
-import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.protocol.Topology;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads one parcel from every replica group, because a parcel passes many stations. Only the event loop calls it. */
 public final class ParcelLookup {
-    
 
     private static final long MAX_FINDING_BYTES = Limits.MAX_REQUEST_BYTES / 4;
 
@@ -39,7 +38,8 @@ public final class ParcelLookup {
 
     /** {@code topology} must have been pinned after the coordinators' reports. */
     void start(Topology topology, GroupReader reader, long deadlineNanos) {
-        ParcelQuery.Builder query = ParcelQuery.newBuilder().setParcel(request.getParcel()).setIncludesScans(request.getIsParcelLookup());
+        ParcelQuery.Builder query =
+                ParcelQuery.newBuilder().setParcel(request.getParcel()).setIncludesScans(request.getIsParcelLookup());
         if (request.hasFrom()) {
             query.setFrom(request.getFrom());
             retainedFromNanos = Rows.toEpochNanos(ScanCodec.decodeTime(request.getFrom()));
@@ -60,11 +60,15 @@ public final class ParcelLookup {
     private DecisionReport.Builder mergePages(ReplicaGroup group, List<HistoryPage> pages) {
         String name = GroupReader.formatName(group);
         if (pages.isEmpty()) {
-            return DecisionCodec.createEmptyReport(name, "fewer than read_quorum=%d replicas answered".formatted(group.getReadQuorum()));
+            return DecisionCodec.createEmptyReport(
+                    name, "fewer than read_quorum=%d replicas answered".formatted(group.getReadQuorum()));
         }
         DecisionReport.Builder report = DecisionReport.newBuilder()
                 .setCoordinator(name)
-                .addAllScans(pages.stream().flatMap(page -> page.getScansList().stream()).distinct().toList())
+                .addAllScans(pages.stream()
+                        .flatMap(page -> page.getScansList().stream())
+                        .distinct()
+                        .toList())
                 .addAllBatches(pages.stream()
                         .flatMap(page -> page.getRowsList().stream())
                         .map(HistoryPage.Row::getBatch)
@@ -73,7 +77,9 @@ public final class ParcelLookup {
         int byteCount = report.build().getSerializedSize();
         if (findingBytes + byteCount > MAX_FINDING_BYTES) {
             return DecisionCodec.createEmptyReport(
-                    name, "the findings of all groups exceed size_bytes=%d; search from a later time, or read the feed".formatted(MAX_FINDING_BYTES));
+                    name,
+                    "the findings of all groups exceed size_bytes=%d; search from a later time, or read the feed"
+                            .formatted(MAX_FINDING_BYTES));
         }
         findingBytes += byteCount;
         pages.forEach(page -> retainedFromNanos = Math.max(retainedFromNanos, page.getFromNanos()));
@@ -89,19 +95,23 @@ public final class ParcelLookup {
 
     public static DecisionGap createSizeGap(long fromNanos) {
         return DecisionCodec.encodeGap(
-                Instant.EPOCH.plusNanos(fromNanos), null, "the findings reached their size limit; search again from the gap's start");
+                Instant.EPOCH.plusNanos(fromNanos),
+                null,
+                "the findings reached their size limit; search again from the gap's start");
     }
 
     private void finishGroup() {
         if (--pendingCount == 0) {
-            reports.getReportsBuilderList().forEach(request.getIsParcelLookup() ? this::removeExpiredGaps : this::addCoverage);
+            reports.getReportsBuilderList()
+                    .forEach(request.getIsParcelLookup() ? this::removeExpiredGaps : this::addCoverage);
             onFinished.accept(reports.build());
         }
     }
 
     private void removeExpiredGaps(DecisionReport.Builder report) {
         List<DecisionGap> gaps = report.getGapsList().stream()
-                .filter(gap -> !gap.hasTo() || Rows.toEpochNanos(ScanCodec.decodeTime(gap.getTo())) >= retainedFromNanos)
+                .filter(gap ->
+                        !gap.hasTo() || Rows.toEpochNanos(ScanCodec.decodeTime(gap.getTo())) >= retainedFromNanos)
                 .toList();
         report.clearGaps().addAllGaps(gaps);
     }
@@ -112,8 +122,11 @@ public final class ParcelLookup {
         Instant legacyEnd = ScanCodec.decodeTime(report.getLegacyEnd());
         if (report.getFinished() && !report.hasLegacyEnd()) {
             report.setFrom(ScanCodec.encodeTime(retainedFrom));
-        } else if (report.hasFrom() && ScanCodec.decodeTime(report.getFrom()).isBefore(retainedFrom) && legacyEnd.isBefore(retainedFrom)) {
-            report.addGaps(DecisionCodec.encodeGap(legacyEnd, retainedFrom, "the retention of the records since the upgrade has ended"));
+        } else if (report.hasFrom()
+                && ScanCodec.decodeTime(report.getFrom()).isBefore(retainedFrom)
+                && legacyEnd.isBefore(retainedFrom)) {
+            report.addGaps(DecisionCodec.encodeGap(
+                    legacyEnd, retainedFrom, "the retention of the records since the upgrade has ended"));
         }
     }
 }

@@ -1,19 +1,15 @@
 package io.shunt.decisionlog.legacy;
 
-import io.shunt.protocol.wire.DecisionGap;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.Decision;
-import io.shunt.api.DecisionHistory;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.DecisionReport;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,9 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds one parcel's decisions in one log, oldest first. Not thread-safe. */
@@ -41,8 +35,8 @@ public final class DecisionSearch {
     private final String pattern;
     private final Instant from;
     private final LogReader reader;
-private final Path directory;
-private boolean hasReadAll;
+    private final Path directory;
+    private boolean hasReadAll;
     private final NavigableMap<Instant, List<DecisionReport.Entry>> entriesByTime = new TreeMap<>();
     private long maxEntryBytes = MAX_REPORT_BYTES;
     /** The findings of one time are kept together, so they can exceed {@link #maxEntryBytes}, but not this. */
@@ -68,12 +62,13 @@ private boolean hasReadAll;
         this.from = Objects.requireNonNullElse(from, Instant.MIN);
         this.reader = new LogReader(directory, shared, new Collector());
         this.directory = directory;
-reader.reportLaterDeletedRecords();
+        reader.reportLaterDeletedRecords();
         reader.skipRecordsBefore(this.from.truncatedTo(ChronoUnit.MILLIS));
     }
 
     /** Searches a log directory on this machine, with no limit on time or size. Its path stands for its coordinator. */
-    public static DecisionReport searchDirectory(Path directory, String parcel, @Nullable Instant from) throws IOException {
+    public static DecisionReport searchDirectory(Path directory, String parcel, @Nullable Instant from)
+            throws IOException {
         var search = new DecisionSearch(directory.toString(), directory, parcel, from);
         search.maxEntryBytes = Long.MAX_VALUE;
         while (search.readBlock()) {}
@@ -88,7 +83,9 @@ reader.reportLaterDeletedRecords();
         hasReadAll = true;
         if (reader.getFirstTime() != null && (!reader.endsWithStop() || LogFiles.hasUnloggedRun(directory))) {
             report.addGaps(DecisionCodec.encodeGap(
-                    reader.getLastTime(), null, "the last run has no stop record, so it crashed, could not write or is still running"));
+                    reader.getLastTime(),
+                    null,
+                    "the last run has no stop record, so it crashed, could not write or is still running"));
         } else if (reader.getFirstTime() != null && LogFiles.lacksLastFile(directory)) {
             report.addGaps(DecisionCodec.encodeGap(reader.getLastTime(), null, "the newest files were deleted"));
         }
@@ -111,7 +108,8 @@ reader.reportLaterDeletedRecords();
     }
 
     /** Searches one more block, and returns all findings so far. */
-    DecisionReport searchBlock() throws IOException { Instant unreadFrom = readBlock() ? reader.getUnreadFrom() : Instant.MAX;
+    DecisionReport searchBlock() throws IOException {
+        Instant unreadFrom = readBlock() ? reader.getUnreadFrom() : Instant.MAX;
         if (from.isAfter(Objects.requireNonNullElse(unreadFrom, Instant.MIN))) {
             unreadFrom = from;
         }

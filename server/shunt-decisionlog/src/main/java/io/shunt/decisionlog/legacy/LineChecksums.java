@@ -2,8 +2,6 @@ package io.shunt.decisionlog.legacy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.shunt.json.JsonBuffer;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;

@@ -1,10 +1,10 @@
 package io.shunt.decisionlog.legacy;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.shunt.protocol.file.MarkerFile;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The numbered files of a log. */

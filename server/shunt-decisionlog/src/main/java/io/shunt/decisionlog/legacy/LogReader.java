@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
     private static final int BLOCK_BYTES = 1 << 20;
     private static final int UNORDERED_FORMAT = 2;
-private static final int LAST_FORMAT = 3;
+    private static final int LAST_FORMAT = 3;
     private static final Pattern HEADER =
             Pattern.compile("\\{\"type\":\"header\",\"at\":\"[^\"]*\",\"format\":(?<format>\\d{1,9}),"
                     + "(?:\"matching\":(?<matching>\\d{1,9}),)?"
@@ -72,7 +72,7 @@ private static final int LAST_FORMAT = 3;
     private final Listener listener;
     private final Shared shared;
     private final List<LogFile> files = new ArrayList<>();
-    
+
     private int fileIndex;
     private long offset;
     private long lineNumber;
@@ -103,7 +103,7 @@ private static final int LAST_FORMAT = 3;
     LogReader(Path directory, Shared shared, Listener listener) throws IOException {
         this.shared = shared;
         this.listener = listener;
-        
+
         for (Path file : LogFiles.list(directory)) {
             String head = readText(file, 0, HEAD_BYTES);
             List<Instant> times = parseTimes(head);
@@ -377,8 +377,7 @@ private static final int LAST_FORMAT = 3;
 
     private void readHeader(Matcher header) throws IOException {
         if (Integer.parseInt(header.group("format")) > LAST_FORMAT) {
-            throw new IOException(
-                    "format=%s, expected at most %d".formatted(header.group("format"), LAST_FORMAT));
+            throw new IOException("format=%s, expected at most %d".formatted(header.group("format"), LAST_FORMAT));
         }
         isFileOrdered = Integer.parseInt(header.group("format")) != UNORDERED_FORMAT;
         matchingVersion = Integer.parseInt(Objects.requireNonNullElse(header.group("matching"), "1"));

@@ -46,7 +46,8 @@ final class RecordDecoder {
         for (String scorer = input.nextField(); scorer != null; scorer = input.nextField()) {
             scores.put(scorer, input.requireField(scorer, input.readLong()).intValue());
         }
-        String field = input.nextField(); String scorerDigest = null;
+        String field = input.nextField();
+        String scorerDigest = null;
         if ("scorer_digest".equals(field)) {
             scorerDigest = input.readRequiredString();
             field = input.nextField();
@@ -62,7 +63,8 @@ final class RecordDecoder {
                 type,
                 at,
                 queryId,
-                ruleVersion, fileMatchingVersion,
+                ruleVersion,
+                fileMatchingVersion,
                 new Match(verdict, ruleIds),
                 scores,
                 scorerDigest,

@@ -1,20 +1,19 @@
 package io.shunt.decisionlog.legacy;
 
-import java.io.IOException;
-import java.time.Instant;
-import java.nio.file.Path;
-import io.shunt.protocol.codec.ScanCodec;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.coordinator.admin.DecisionSource;
 import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,8 +52,9 @@ public final class SearchScheduler implements DecisionSource {
     private final EventLoop loop;
     private final BackgroundExecutor executor;
     private final Path directory;
-/** No record of the log is later. */
-private final Instant endTime;
+    /** No record of the log is later. */
+    private final Instant endTime;
+
     private final double pauseRatio;
     private final Map<DecisionsRequest, Job> jobByRequest = new HashMap<>();
     private final Queue<Step> steps = new ArrayDeque<>();
@@ -64,18 +64,23 @@ private final Instant endTime;
 
     private boolean isRunning;
 
-    public SearchScheduler(NodeContext context, BackgroundExecutor executor, Path directory, double cores) throws IOException {
+    public SearchScheduler(NodeContext context, BackgroundExecutor executor, Path directory, double cores)
+            throws IOException {
         this(context, executor, directory, cores, Runtime.getRuntime().maxMemory() / 32);
     }
 
-    SearchScheduler(NodeContext context, BackgroundExecutor executor, Path directory, double cores, long maxBytes) throws IOException {
+    SearchScheduler(NodeContext context, BackgroundExecutor executor, Path directory, double cores, long maxBytes)
+            throws IOException {
         this.maxBytes = maxBytes;
         this.shared = new LogReader.Shared((int) Math.min(maxBytes, MAX_FINDING_BYTES), new ConcurrentHashMap<>());
         this.nodeId = context.nodeId();
         this.loop = context.loop();
         this.executor = executor;
         this.directory = directory;
-        this.endTime = Instant.ofEpochMilli(LogFiles.list(directory).stream().mapToLong(file -> file.toFile().lastModified()).max().orElse(0));
+        this.endTime = Instant.ofEpochMilli(LogFiles.list(directory).stream()
+                .mapToLong(file -> file.toFile().lastModified())
+                .max()
+                .orElse(0));
         this.pauseRatio = Math.max(0, 1 / (CPU_SHARE * cores) - 1);
     }
 
@@ -84,8 +89,11 @@ private final Instant endTime;
         if (request.getIsParcelLookup()) {
             return DecisionReport.newBuilder()
                     .setFinished(true)
-                    .addGaps(DecisionCodec.encodeGap(
-                            null, endTime, "the log from before release 0.4.0 has no index; search it with `shunt decisions` or GET /v1/decisions"))
+                    .addGaps(
+                            DecisionCodec.encodeGap(
+                                    null,
+                                    endTime,
+                                    "the log from before release 0.4.0 has no index; search it with `shunt decisions` or GET /v1/decisions"))
                     .build();
         }
         removeAbandonedJobs();
@@ -96,7 +104,9 @@ private final Instant endTime;
         }
         Job job = jobByRequest.computeIfAbsent(request, this::startJob);
         job.polledAtNanos = loop.nanoTime();
-        return job.report.toBuilder().setLegacyEnd(ScanCodec.encodeTime(endTime)).build();
+        return job.report.toBuilder()
+                .setLegacyEnd(ScanCodec.encodeTime(endTime))
+                .build();
     }
 
     private void removeAbandonedJobs() {
@@ -107,7 +117,8 @@ private final Instant endTime;
         Job job = new Job(DecisionCodec.createEmptyReport(nodeId, "the search did not start in time")
                 .build());
         Instant from = request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null;
-        executor.submit(() -> new DecisionSearch(nodeId, directory, request.getParcel(), from, shared),
+        executor.submit(
+                () -> new DecisionSearch(nodeId, directory, request.getParcel(), from, shared),
                 search -> {
                     steps.add(new Step(job, search));
                     if (!isRunning) {

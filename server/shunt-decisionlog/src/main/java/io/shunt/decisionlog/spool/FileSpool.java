@@ -1,30 +1,31 @@
 package io.shunt.decisionlog.spool;
 
-import java.util.ArrayDeque;
-import io.shunt.protocol.runtime.BackgroundExecutor;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import java.util.Deque;
-import io.shunt.protocol.file.DurableFiles;
-import io.shunt.protocol.runtime.EventLoop;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import io.shunt.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Spool} that appends to mapped files, and reuses them once they are released. A file that is synced leaves that pool.
@@ -82,7 +83,6 @@ public final class FileSpool implements Spool {
             addFirstFile(directory.takeEmptyFileId());
         }
         loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
-        
     }
 
     /** Creates a file in place of {@code emptyFileId}, or else uses that one. */
@@ -201,15 +201,18 @@ public final class FileSpool implements Spool {
     }
 
     @Override
-    public <T> void readFile(long fileId, Function<Content, T> decoder, Consumer<T> onRead, Consumer<Exception> onFailure) {
+    public <T> void readFile(
+            long fileId, Function<Content, T> decoder, Consumer<T> onRead, Consumer<Exception> onFailure) {
         MappedFile file = mappedFileById.get(fileId);
         // A crash leaves unused space in its files, and has a gap anyway.
-        boolean hasUnknownSize = leftovers.loss() != Loss.NONE && leftovers.fileIds().contains(fileId);
+        boolean hasUnknownSize =
+                leftovers.loss() != Loss.NONE && leftovers.fileIds().contains(fileId);
         long expectedBytes = file != null ? file.getUsedBytes() : backlogBytesByFileId.getOrDefault(fileId, 0L);
         executor.submit(
                 () -> {
                     List<ByteString> frames = SpoolDirectory.readFile(directory.getPath(fileId));
-                    return decoder.apply(new Content(frames, hasUnknownSize || FrameCodec.countBytes(frames) >= expectedBytes));
+                    return decoder.apply(
+                            new Content(frames, hasUnknownSize || FrameCodec.countBytes(frames) >= expectedBytes));
                 },
                 onRead,
                 onFailure);
@@ -250,8 +253,12 @@ public final class FileSpool implements Spool {
     @Override
     public void close(boolean awaitingGap, Runnable onClosed) {
         isClosed = true;
-        Stream.concat(backlogBytesByFileId.keySet().stream(), mappedFileById.keySet().stream()).toList().forEach(this::syncFile);
-        long byteCount = backlogBytesByFileId.values().stream().mapToLong(Long::longValue).sum();
+        Stream.concat(backlogBytesByFileId.keySet().stream(), mappedFileById.keySet().stream())
+                .toList()
+                .forEach(this::syncFile);
+        long byteCount = backlogBytesByFileId.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
         runInBackground("close", () -> directory.recordClose(!awaitingGap, byteCount));
         executor.submit(() -> true, _ -> onClosed.run(), _ -> onClosed.run());
     }
@@ -311,7 +318,8 @@ public final class FileSpool implements Spool {
         isCreating = false;
         hasCreationFailed = false;
         freeFiles.addFirst(file);
-        for (MappedFile oldFile : freeFiles.stream().filter(free -> !isYoung(free)).toList()) {
+        for (MappedFile oldFile :
+                freeFiles.stream().filter(free -> !isYoung(free)).toList()) {
             if (freeFiles.size() + mappedFileById.size() > MAPPED_FILE_COUNT) {
                 freeFiles.remove(oldFile);
                 deleteMappedFile(oldFile);

@@ -1,10 +1,10 @@
 package io.shunt.decisionlog.spool;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import java.util.zip.CRC32C;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Writes the frames of one file in order, each after a CRC32C and a length. The checksum also covers the previous one, so what

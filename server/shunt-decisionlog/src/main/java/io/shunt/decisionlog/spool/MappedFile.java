@@ -1,11 +1,11 @@
 package io.shunt.decisionlog.spool;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -27,7 +27,8 @@ final class MappedFile {
         this.id = id;
         this.createdNanos = createdNanos;
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena).asByteBuffer();
+            mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena)
+                    .asByteBuffer();
         }
     }
 

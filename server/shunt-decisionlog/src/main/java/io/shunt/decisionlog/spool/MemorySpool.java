@@ -1,17 +1,18 @@
 package io.shunt.decisionlog.spool;
 
-import java.util.ArrayList;
-import io.shunt.protocol.runtime.BackgroundExecutor;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import io.shunt.protocol.runtime.BackgroundExecutor;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A {@link Spool} for simulation. Not thread-safe. */
 public final class MemorySpool implements Spool {
@@ -45,7 +46,8 @@ public final class MemorySpool implements Spool {
     public MemorySpool(Files files, BackgroundExecutor executor, boolean isFirstLoop) {
         this.files = files;
         this.executor = executor;
-        leftovers = isFirstLoop ? new Leftovers(List.copyOf(files.framesByFileId.keySet()), files.loss, 0) : Leftovers.NONE;
+        leftovers =
+                isFirstLoop ? new Leftovers(List.copyOf(files.framesByFileId.keySet()), files.loss, 0) : Leftovers.NONE;
         files.loss = Loss.UNCLEAN_STOP;
     }
 
@@ -79,8 +81,12 @@ public final class MemorySpool implements Spool {
     }
 
     @Override
-    public <T> void readFile(long fileId, Function<Content, T> decoder, Consumer<T> onRead, Consumer<Exception> onFailure) {
-        executor.submit(() -> decoder.apply(new Content(requireNonNull(files.framesByFileId.get(fileId)), true)), onRead, onFailure);
+    public <T> void readFile(
+            long fileId, Function<Content, T> decoder, Consumer<T> onRead, Consumer<Exception> onFailure) {
+        executor.submit(
+                () -> decoder.apply(new Content(requireNonNull(files.framesByFileId.get(fileId)), true)),
+                onRead,
+                onFailure);
     }
 
     @Override

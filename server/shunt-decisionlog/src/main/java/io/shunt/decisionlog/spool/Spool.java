@@ -1,9 +1,9 @@
 package io.shunt.decisionlog.spool;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.List;
 import java.util.function.Supplier;
 
 /**

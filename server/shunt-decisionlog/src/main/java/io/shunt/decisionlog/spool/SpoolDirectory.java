@@ -1,30 +1,30 @@
 package io.shunt.decisionlog.spool;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import io.shunt.protocol.runtime.BackgroundExecutor;
 import com.google.protobuf.ByteString;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.file.MarkerFile;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
-import java.nio.file.Files;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import io.shunt.protocol.file.MarkerFile;
-import java.util.regex.Matcher;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import java.util.Queue;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The spool files of all event loops of a coordinator, and the marker that tells the next run whether it has all of them. The
@@ -35,7 +35,8 @@ public final class SpoolDirectory {
 
     private static final String SUFFIX = ".frames1";
     /** The time before which all records are confirmed, and after a clean stop the size of the remaining files. */
-    private static final Pattern MARKER_VALUE = Pattern.compile("(?<confirmed>\\d{1,18})(?:-stopped-(?<bytes>\\d{1,18}))?");
+    private static final Pattern MARKER_VALUE =
+            Pattern.compile("(?<confirmed>\\d{1,18})(?:-stopped-(?<bytes>\\d{1,18}))?");
 
     private static final int MAX_FILE_BYTES = 2 << 20;
 
@@ -46,7 +47,7 @@ public final class SpoolDirectory {
 
     private final Path dataDirectory;
     private final Spool.Leftovers leftovers;
-    
+
     private final Map<Long, Long> leftoverBytesByFileId = new TreeMap<>();
     /** Files without frames, which give a start on a full disk something to append to. */
     private final Queue<Long> emptyFileIds = new ConcurrentLinkedQueue<>();
@@ -105,8 +106,14 @@ public final class SpoolDirectory {
     public FileSpool openSpool(EventLoop loop, BackgroundExecutor executor) {
         boolean isFirst = spools.isEmpty();
         var spool = new FileSpool(
-                this, loop, executor, isFirst ? leftovers : Spool.Leftovers.NONE, isFirst ? leftoverBytesByFileId : Map.of());
-if (isFirst) { spool.scheduleMarker(); }
+                this,
+                loop,
+                executor,
+                isFirst ? leftovers : Spool.Leftovers.NONE,
+                isFirst ? leftoverBytesByFileId : Map.of());
+        if (isFirst) {
+            spool.scheduleMarker();
+        }
         spools.add(spool);
         return spool;
     }
@@ -130,7 +137,8 @@ if (isFirst) { spool.scheduleMarker(); }
         return lastFileId.incrementAndGet();
     }
 
-    @Nullable Long takeEmptyFileId() {
+    @Nullable
+    Long takeEmptyFileId() {
         return emptyFileIds.poll();
     }
 
@@ -169,7 +177,8 @@ if (isFirst) { spool.scheduleMarker(); }
     }
 
     private static Matcher readMarker(Path dataDirectory) throws IOException {
-        return MARKER_VALUE.matcher(Objects.requireNonNullElse(locateMarker(dataDirectory).readValue(), ""));
+        return MARKER_VALUE.matcher(
+                Objects.requireNonNullElse(locateMarker(dataDirectory).readValue(), ""));
     }
 
     private static MarkerFile locateMarker(Path dataDirectory) {

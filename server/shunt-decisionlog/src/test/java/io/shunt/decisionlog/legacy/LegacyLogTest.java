@@ -1,46 +1,48 @@
 package io.shunt.decisionlog.legacy;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.zip.CRC32C;
-import java.util.stream.Collectors;
-import io.shunt.api.Decision;
-import io.shunt.protocol.codec.DecisionCodec;
-import io.shunt.api.DecisionHistory;
-import io.shunt.protocol.wire.DecisionReport;
-import io.shunt.protocol.wire.DecisionsRequest;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import io.shunt.testkit.KnownIssue;
-import java.util.List;
-import io.shunt.decisionlog.OfflineSearch;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.shunt.protocol.codec.ScanCodec;
-import java.util.Set;
-import io.shunt.testkit.SimulatedBackgroundExecutor;
-import io.shunt.testkit.SimulatedNetwork;
-import io.shunt.testkit.SimulatedNode;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shunt.testkit.VirtualScheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionHistory;
+import io.shunt.decisionlog.OfflineSearch;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.DecisionReport;
+import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.testkit.KnownIssue;
+import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedNetwork;
+import io.shunt.testkit.SimulatedNode;
+import io.shunt.testkit.VirtualScheduler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A search of a log from before release 0.4.0 returns each verdict, or a gap that covers its time. */
 class LegacyLogTest {
     private static final Instant START = Instant.parse("2027-01-08T09:00:00Z");
-    private static final DecisionsRequest REQUEST = DecisionsRequest.newBuilder().setParcel("P").build();
+    private static final DecisionsRequest REQUEST =
+            DecisionsRequest.newBuilder().setParcel("P").build();
 
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("coordinator-0");
@@ -69,7 +71,9 @@ class LegacyLogTest {
         previousFileBytes = Files.size(file);
         writeRun(2);
 
-        assertThat(search("P1").decisions()).extracting(Decision::matchingVersion).containsExactlyInAnyOrder(1, 3);
+        assertThat(search("P1").decisions())
+                .extracting(Decision::matchingVersion)
+                .containsExactlyInAnyOrder(1, 3);
         assertThat(listGapReasons("P1")).isEmpty();
         assertThat(search("P1").decisions())
                 .isEqualTo(search("P1").decisions())
@@ -86,7 +90,9 @@ class LegacyLogTest {
         DecisionHistory history = search("LF1");
 
         assertThat(history.decisions()).extracting(Decision::matchingVersion).containsExactly(2, 2, 2);
-        assertThat(history.gaps()).extracting(DecisionHistory.Gap::from).containsExactly(history.logs().getFirst().from());
+        assertThat(history.gaps())
+                .extracting(DecisionHistory.Gap::from)
+                .containsExactly(history.logs().getFirst().from());
     }
 
     @Test
@@ -128,10 +134,12 @@ class LegacyLogTest {
 
         assertThat(listGapReasons("P1"))
                 .satisfiesExactly(
-                        reason -> assertThat(reason).contains(files.get(0).getFileName() + ":4: the line is damaged, or"),
+                        reason ->
+                                assertThat(reason).contains(files.get(0).getFileName() + ":4: the line is damaged, or"),
                         reason -> assertThat(reason).contains(files.get(1).getFileName() + ":1: the previous file has"),
                         reason -> assertThat(reason).contains(files.get(2).getFileName() + ":1: the previous file has"),
-                        reason -> assertThat(reason).contains(files.get(4).getFileName() + ":1: the previous file is missing"));
+                        reason -> assertThat(reason)
+                                .contains(files.get(4).getFileName() + ":1: the previous file is missing"));
     }
 
     @Test
@@ -146,7 +154,9 @@ class LegacyLogTest {
 
         assertThat(search("P1").gaps())
                 .extracting(DecisionHistory.Gap::from, DecisionHistory.Gap::to)
-                .containsExactly(tuple(search("P0").decisions().getFirst().at(), search("P2").decisions().getFirst().at()));
+                .containsExactly(tuple(
+                        search("P0").decisions().getFirst().at(),
+                        search("P2").decisions().getFirst().at()));
     }
 
     @Test
@@ -166,13 +176,19 @@ class LegacyLogTest {
     void reportsALastRunThatDidNotStopOrWhoseFilesAreGone() throws IOException {
         writeRun(1);
         Path marker = Files.createFile(directory.resolveSibling("decisions.unlogged"));
-        assertThat(searchOnline("P0", null).gaps()).singleElement().matches(gap -> gap.reason().contains("no stop record"));
+        assertThat(searchOnline("P0", null).gaps())
+                .singleElement()
+                .matches(gap -> gap.reason().contains("no stop record"));
 
         Files.move(marker, directory.resolveSibling("decisions.last-1"));
-        assertThat(searchOnline("P0", null).gaps()).singleElement().matches(gap -> gap.reason().contains("were deleted"));
+        assertThat(searchOnline("P0", null).gaps())
+                .singleElement()
+                .matches(gap -> gap.reason().contains("were deleted"));
 
         writeFile(3, List.of(formatEvent("start"), formatRecord("P0", 0)));
-        assertThat(searchOnline("P0", null).gaps()).singleElement().matches(gap -> gap.to() == null && gap.from().equals(time));
+        assertThat(searchOnline("P0", null).gaps())
+                .singleElement()
+                .matches(gap -> gap.to() == null && gap.from().equals(time));
     }
 
     @Test
@@ -194,7 +210,8 @@ class LegacyLogTest {
         writeRun(0);
         Files.delete(first);
 
-        assertThat(searchOnline("P0", verdictTime).gaps()).anyMatch(gap -> !gap.to().isBefore(verdictTime));
+        assertThat(searchOnline("P0", verdictTime).gaps())
+                .anyMatch(gap -> !gap.to().isBefore(verdictTime));
         assertThat(searchOnline("P0", verdictTime.plusSeconds(10)).gaps()).isEmpty();
     }
 
@@ -223,7 +240,9 @@ class LegacyLogTest {
         Instant verdictTime = search("P").decisions().getFirst().at();
         String content = Files.readString(file);
         int offset = content.indexOf('\n', content.indexOf("\"P\""));
-        Files.writeString(file, content.substring(0, offset) + content.substring(offset).replace("\"at\":\"2027", "\"at\":\"1000"));
+        Files.writeString(
+                file,
+                content.substring(0, offset) + content.substring(offset).replace("\"at\":\"2027", "\"at\":\"1000"));
 
         assertThat(searchOnline("P", verdictTime).decisions()).hasSize(1);
     }
@@ -271,7 +290,9 @@ class LegacyLogTest {
         DecisionReport report;
 
         do {
-            assertThat(request.setSearchId(request.getSearchId() + 1).getSearchId()).as("search count").isLessThan(12);
+            assertThat(request.setSearchId(request.getSearchId() + 1).getSearchId())
+                    .as("search count")
+                    .isLessThan(12);
             searches.pollSearch(request.build());
             scheduler.runFor(Duration.ofMillis(55));
             report = searches.pollSearch(request.build());
@@ -287,11 +308,18 @@ class LegacyLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-0001-12-31T23:00:00Z", "+10000-01-01T00:59:59.5Z", "+1000000000-12-31T23:59:59.999999999Z"})
+    @ValueSource(
+            strings = {"-0001-12-31T23:00:00Z", "+10000-01-01T00:59:59.5Z", "+1000000000-12-31T23:59:59.999999999Z"})
     void returnsAScanOfAnyYear(Instant scannedAt) throws IOException {
-        writeFile(3, List.of(formatEvent("start"), formatRecord("P", 0).replace(Instant.EPOCH.toString(), scannedAt.toString())));
+        writeFile(
+                3,
+                List.of(
+                        formatEvent("start"),
+                        formatRecord("P", 0).replace(Instant.EPOCH.toString(), scannedAt.toString())));
 
-        assertThat(search("P").decisions()).extracting(decision -> decision.scan().scannedAt()).containsExactly(scannedAt);
+        assertThat(search("P").decisions())
+                .extracting(decision -> decision.scan().scannedAt())
+                .containsExactly(scannedAt);
     }
 
     @Test
@@ -308,12 +336,20 @@ class LegacyLogTest {
 
     @Test
     void reportsARecordPastTheMemoryLimitAsAGapOfItsParcelUnlessItIsDamaged() throws IOException {
-        Path file = writeFile(3, List.of(formatEvent("start"), formatRecord("P", 50_000), formatRecord("later", 0), formatEvent("stop")));
+        Path file = writeFile(
+                3,
+                List.of(
+                        formatEvent("start"),
+                        formatRecord("P", 50_000),
+                        formatRecord("later", 0),
+                        formatEvent("stop")));
         Instant verdictTime = search("P").decisions().getFirst().at();
 
         List<DecisionHistory> histories = searchConcurrently("P", "later");
 
-        assertThat(histories.getFirst().gaps()).singleElement().matches(gap -> verdictTime.equals(gap.from()) && verdictTime.equals(gap.to()));
+        assertThat(histories.getFirst().gaps())
+                .singleElement()
+                .matches(gap -> verdictTime.equals(gap.from()) && verdictTime.equals(gap.to()));
         assertThat(histories.getLast().decisions()).hasSize(1);
         assertThat(histories.getLast().gaps()).isEmpty();
         Files.writeString(file, Files.readString(file).replace("\"2000-", "\"2OOO-"));
@@ -324,11 +360,15 @@ class LegacyLogTest {
     void scheduledSearchPausesBetweenBlocksAndReportsTheUnreadRest() throws IOException {
         writeFile(3, listLinesAroundParcel(20_000, 0));
         SearchScheduler searches = createSearches(1, 1 << 20);
-        assertThat(searches.pollSearch(REQUEST).getGapsList()).singleElement().matches(gap -> !gap.hasFrom() && !gap.hasTo());
+        assertThat(searches.pollSearch(REQUEST).getGapsList())
+                .singleElement()
+                .matches(gap -> !gap.hasFrom() && !gap.hasTo());
 
         // Without pauses, the 6 blocks would be read 70 ms after the first poll.
         scheduler.runFor(Duration.ofMillis(120));
-        assertThat(searches.pollSearch(REQUEST).getGapsList()).singleElement().matches(gap -> gap.hasFrom() && !gap.hasTo());
+        assertThat(searches.pollSearch(REQUEST).getGapsList())
+                .singleElement()
+                .matches(gap -> gap.hasFrom() && !gap.hasTo());
         scheduler.runFor(Duration.ofSeconds(1));
 
         DecisionReport report = searches.pollSearch(REQUEST);
@@ -357,10 +397,13 @@ class LegacyLogTest {
     void parcelLookupGetsAGapInsteadOfASearch() throws IOException {
         writeRun(1);
 
-        DecisionReport report = createSearches(1, 1 << 20).pollSearch(REQUEST.toBuilder().setIsParcelLookup(true).build());
+        DecisionReport report = createSearches(1, 1 << 20)
+                .pollSearch(REQUEST.toBuilder().setIsParcelLookup(true).build());
 
         assertThat(report.getFinished()).isTrue();
-        assertThat(report.getGapsList()).singleElement().matches(gap -> gap.hasTo() && gap.getReason().contains("no index"));
+        assertThat(report.getGapsList())
+                .singleElement()
+                .matches(gap -> gap.hasTo() && gap.getReason().contains("no index"));
     }
 
     private void copyResource(String name) throws IOException {
@@ -379,7 +422,8 @@ class LegacyLogTest {
 
     private List<String> listLinesAroundParcel(int earlierCount, int laterCount) {
         List<String> lines = new ArrayList<>(List.of(formatEvent("start")));
-        IntStream.rangeClosed(-earlierCount, laterCount).forEach(index -> lines.add(formatRecord(index == 0 ? "P" : "filler", 0)));
+        IntStream.rangeClosed(-earlierCount, laterCount)
+                .forEach(index -> lines.add(formatRecord(index == 0 ? "P" : "filler", 0)));
         lines.add(formatEvent("stop"));
         return lines;
     }
@@ -391,9 +435,12 @@ class LegacyLogTest {
 
     /** Each rule id takes about 100 bytes. */
     private String formatRecord(String parcel, int ruleCount) {
-        String ruleIds = IntStream.range(0, ruleCount).mapToObj(index -> "\"" + index + "-" + "x".repeat(92) + "\"").collect(Collectors.joining(","));
+        String ruleIds = IntStream.range(0, ruleCount)
+                .mapToObj(index -> "\"" + index + "-" + "x".repeat(92) + "\"")
+                .collect(Collectors.joining(","));
         return formatEvent("screen") + ",\"query_id\":\"" + HexFormat.of().toHexDigits((long) queryCount++)
-                + "\",\"rule_version\":8,\"verdict\":\"" + (ruleCount == 0 ? "clear" : "block") + "\",\"rule_ids\":[" + ruleIds
+                + "\",\"rule_version\":8,\"verdict\":\"" + (ruleCount == 0 ? "clear" : "block") + "\",\"rule_ids\":["
+                + ruleIds
                 + "],\"scores\":{\"risk\":412},\"scorer_digest\":\"00000000000000ab\",\"scan\":{\"station\":\"intake-0\",\"scanned_at\":\""
                 + Instant.EPOCH + "\",\"id\":\"1\",\"parcel\":\"" + parcel + "\"}";
     }
@@ -401,8 +448,15 @@ class LegacyLogTest {
     /** Writes the next file as releases 0.2.0 and 0.3.0 did. A line lacks its checksum and its closing brace. */
     private Path writeFile(int format, List<String> lines) throws IOException {
         Instant headerTime = format == 2 ? time : RecordTimes.parseTime(lines.getFirst());
-        String header = "{\"type\":\"header\",\"at\":\"%s\",\"format\":%d,\"matching\":%<d,\"coordinator\":\"coordinator-0\"%s,\"previous_file_bytes\":%d"
-                .formatted(headerTime, format, latestTime == null || format == 2 ? "" : ",\"previous_files_end\":\"" + latestTime + "\"", previousFileBytes);
+        String header =
+                "{\"type\":\"header\",\"at\":\"%s\",\"format\":%d,\"matching\":%<d,\"coordinator\":\"coordinator-0\"%s,\"previous_file_bytes\":%d"
+                        .formatted(
+                                headerTime,
+                                format,
+                                latestTime == null || format == 2
+                                        ? ""
+                                        : ",\"previous_files_end\":\"" + latestTime + "\"",
+                                previousFileBytes);
         var content = new StringBuilder();
         String checksum = "";
         for (String line : Stream.concat(Stream.of(header), lines.stream()).toList()) {
@@ -428,17 +482,27 @@ class LegacyLogTest {
 
     /** A block takes 10 ms. */
     private SearchScheduler createSearches(double cores, int maxBytes) throws IOException {
-        return new SearchScheduler(node.getContext(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 10_000_000), directory, cores, maxBytes);
+        return new SearchScheduler(
+                node.getContext(),
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 10_000_000),
+                directory,
+                cores,
+                maxBytes);
     }
 
     private List<DecisionHistory> searchConcurrently(String... parcels) throws IOException {
         SearchScheduler searches = createSearches(4, 1 << 20);
         List<DecisionsRequest> requests = IntStream.range(0, parcels.length)
-                .mapToObj(index -> DecisionsRequest.newBuilder().setSearchId(index).setParcel(parcels[index]).build())
+                .mapToObj(index -> DecisionsRequest.newBuilder()
+                        .setSearchId(index)
+                        .setParcel(parcels[index])
+                        .build())
                 .toList();
         requests.forEach(searches::pollSearch);
         scheduler.runFor(Duration.ofSeconds(1));
-        return requests.stream().map(request -> DecisionCodec.mergeReports(List.of(searches.pollSearch(request)), null)).toList();
+        return requests.stream()
+                .map(request -> DecisionCodec.mergeReports(List.of(searches.pollSearch(request)), null))
+                .toList();
     }
 
     private DecisionHistory searchOnline(String parcel, Instant from) throws IOException {

@@ -1,7 +1,5 @@
 package io.shunt.node.server;
 
-import io.shunt.decisionlog.DecisionLog;
-
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogClient;
@@ -9,6 +7,7 @@ import io.shunt.catalog.CatalogReplica;
 import io.shunt.client.ScreenForwarder;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
+import io.shunt.decisionlog.DecisionLog;
 import io.shunt.http.Backend;
 import io.shunt.http.CoordinatorBackend;
 import io.shunt.node.NodeAssembly;
@@ -72,7 +71,7 @@ final class ServerLoop implements AutoCloseable {
         return EventLoops.call(loop, () -> {
             Optional<Backend> backend =
                     assembly.findComponent(Coordinator.class).map(this::addHttpBackend);
-            
+
             network.addComponent(assembly);
             assembly.start();
             assembly.findComponent(CatalogReplica.class).ifPresent(resources::serveRecoveryRequests);
@@ -133,7 +132,8 @@ final class ServerLoop implements AutoCloseable {
 
     /** Completes a coordinator's decision log after its last query. */
     void closeDecisionLog(Runnable onClosed) {
-        loop.execute(() -> assembly.findComponent(DecisionLog.class).ifPresentOrElse(log -> log.close(onClosed), onClosed));
+        loop.execute(
+                () -> assembly.findComponent(DecisionLog.class).ifPresentOrElse(log -> log.close(onClosed), onClosed));
     }
 
     @Override

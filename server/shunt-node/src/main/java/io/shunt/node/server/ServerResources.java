@@ -1,20 +1,16 @@
 package io.shunt.node.server;
 
-import io.shunt.coordinator.admin.DecisionSource;
-import java.nio.file.Files;
-import io.shunt.decisionlog.legacy.LogFiles;
-import io.shunt.decisionlog.legacy.SearchScheduler;
-import io.shunt.decisionlog.spool.Spool;
-import io.shunt.decisionlog.spool.SpoolDirectory;
-
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessStore;
-import io.shunt.coordinator.admin.CoordinatorAdmin;
-
+import io.shunt.coordinator.admin.DecisionSource;
+import io.shunt.decisionlog.legacy.LogFiles;
+import io.shunt.decisionlog.legacy.SearchScheduler;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.decisionlog.spool.SpoolDirectory;
 import io.shunt.node.FileScorerArchive;
 import io.shunt.node.ScorerArchive;
 import io.shunt.node.config.ClusterConfig;
@@ -28,13 +24,12 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.QueryObserver;
-import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.raft.RatisLog;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
-import io.shunt.transport.BackgroundThread;
 import io.shunt.worker.ThreadProcessor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
 final class ServerResources extends ThreadResources {
-    
 
     private final ClusterFile clusterFile;
     private final ClusterConfig config;
@@ -107,7 +101,10 @@ final class ServerResources extends ThreadResources {
         Path directory = options.dataDirectory();
         return WitnessFile.open(
                 directory.resolve("witness"),
-                List.of(directory.resolve("scans"), directory.resolve(LogFiles.DIRECTORY_NAME), directory.resolve(SpoolDirectory.NAME)));
+                List.of(
+                        directory.resolve("scans"),
+                        directory.resolve(LogFiles.DIRECTORY_NAME),
+                        directory.resolve(SpoolDirectory.NAME)));
     }
 
     @Override
@@ -146,7 +143,10 @@ final class ServerResources extends ThreadResources {
         Double cores = config.getMember(context.nodeId()).cores();
         return Files.isDirectory(getLegacyLogDirectory())
                 ? new SearchScheduler(
-                        context, createExecutor("decision-search"), getLegacyLogDirectory(), cores == null ? getProcessorCount() : cores)
+                        context,
+                        createExecutor("decision-search"),
+                        getLegacyLogDirectory(),
+                        cores == null ? getProcessorCount() : cores)
                 : null;
     }
 

@@ -1,14 +1,12 @@
 package io.shunt.node.server;
 
-import io.shunt.decisionlog.spool.FileSpool;
-import io.shunt.decisionlog.spool.Spool;
-import io.shunt.decisionlog.spool.SpoolDirectory;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.decisionlog.DecisionLog;
+import io.shunt.decisionlog.spool.FileSpool;
+import io.shunt.decisionlog.spool.Spool;
+import io.shunt.decisionlog.spool.SpoolDirectory;
 import io.shunt.node.NodeAssembly;
 import io.shunt.node.config.Address;
 import io.shunt.node.config.ClusterConfig;
@@ -23,7 +21,6 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.NodeRole;
-import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;
@@ -61,7 +58,7 @@ public final class WarmUpCluster implements AutoCloseable {
     private final TransportFaults faults = new TransportFaults();
     private final Map<String, NettyNetwork> networkByNodeId = new HashMap<>();
     private final List<NodeAssembly> nodes = new ArrayList<>();
-private final List<FileSpool> spools = new ArrayList<>();
+    private final List<FileSpool> spools = new ArrayList<>();
     private final NodeRole role;
     private final boolean enablesFaults;
 
@@ -158,7 +155,7 @@ private final List<FileSpool> spools = new ArrayList<>();
         resources.close();
         loop.close();
         spools.forEach(FileSpool::unmapFiles);
-DirectoryTrees.delete(directory);
+        DirectoryTrees.delete(directory);
     }
 
     private final class Resources extends ThreadResources {
@@ -170,7 +167,8 @@ DirectoryTrees.delete(directory);
 
         @Override
         public Spool openDecisionSpool(NodeContext context) throws IOException {
-            FileSpool spool = new SpoolDirectory(directory.resolve(context.nodeId()), 4 << 20, /* isUpgrade= */ false, 0)
+            FileSpool spool = new SpoolDirectory(
+                            directory.resolve(context.nodeId()), 4 << 20, /* isUpgrade= */ false, 0)
                     .openSpool(loop, createExecutor("decision-spool"));
             spools.add(spool);
             return spool;

@@ -34,6 +34,4 @@ public interface DecisionRecorder {
     default boolean isExhausted() {
         return false;
     }
-
-    
 }
