@@ -140,7 +140,9 @@ class FeedTest {
 
     @Test
     void hasTheRecordsOfATimeWhenAllClocksWereAhead() {
+        cluster.coordinator.getLoop().stepWallClock(60_000);
         String cursor = cluster.readFeed(null).cursor();
+        cluster.coordinator.getLoop().stepWallClock(-60_000);
         for (long stepMillis : new long[] {3_600_000, -3_600_000}) {
             IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
             cluster.coordinator.getLoop().stepWallClock(stepMillis);

@@ -56,11 +56,12 @@ public final class FeedHorizon {
         if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + 2 * MAX_LEAD_NANOS) {
             // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse
             // every row.
+            // A cursor from before that time can be anywhere up to the lead.
             clockNanos = 0;
-            horizonNanos = 0;
+            horizonNanos = wallNanos + MAX_LEAD_NANOS - LEASE_NANOS;
             state.restoredFeedLeaseNanos = 0;
             state.savedFeedLeaseNanos = 0;
-            state.feedLeaseNanos = 0;
+            state.feedLeaseNanos = horizonNanos;
             state.markDirty();
         }
         recordRow(feedNanos);
