@@ -1,0 +1,200 @@
+package io.shunt.worker.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ScoreFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Tells a row's fault from this worker's. After a call has thrown or become overdue, the scorer runs on a row that it has scored
+ * before. If that is overdue too, the standby process takes over. Without one, the scorer is stalled until the control row returns
+ * or its process is replaced.
+ */
+final class ControlRow {
+    /** A control row may take this much longer than other rows. Until then, a row that holds a lock can move on and stall further workers. */
+    private static final long CONTROL_MARGIN_NANOS = MILLISECONDS.toNanos(30);
+
+    private static final long MAX_CONTROL_SAMPLE_NANOS = SECONDS.toNanos(5);
+
+    /** Stand-ins have no locks, so only a slow machine delays their control row. */
+    private static final long STAND_IN_CONTROL_MARGIN_NANOS = SECONDS.toNanos(1);
+
+    enum Outcome {
+        SCORED,
+        THREW,
+        UNAVAILABLE
+    }
+
+    private final ScorerQueue queue;
+    private final ScorerHealth health;
+
+    /** The row that was scored last. If the scorer fails on it now, the fault is this worker's. */
+    private ByteString controlPayload = ScorerProfile.INITIAL_CONTROL_PAYLOAD;
+
+    /** Each is told the outcome of the next control row. */
+    private final List<Consumer<Outcome>> controlListeners = new ArrayList<>();
+
+    /** Whether a control row is overdue. The scorer takes no rows meanwhile. */
+    private boolean isStalled;
+
+    private boolean hasSyntheticProbeFailed;
+
+    /** The wall time of the last control row that was scored. */
+    private long controlNanos;
+
+    /** When the last control row that was scored started. No call that was overdue by then blocked it. */
+    private long controlStartNanos = Long.MIN_VALUE;
+
+    private int failoverCount;
+
+    ControlRow(ScorerQueue queue) {
+        this.queue = queue;
+        health = new ScorerHealth(queue.loop);
+    }
+
+    /** Passes the outcome of the next control row to {@code listener}. */
+    void requestOutcome(Consumer<Outcome> listener) {
+        controlListeners.add(listener);
+    }
+
+    /** Notes that the scorer has just scored {@code scoredPayload}. */
+    void recordSuccess(ByteString scoredPayload) {
+        controlPayload = scoredPayload;
+        health.recordSuccess();
+    }
+
+    ByteString getPayload() {
+        return controlPayload;
+    }
+
+    boolean isBroken() {
+        return health.isBroken();
+    }
+
+    boolean isStalled() {
+        return isStalled;
+    }
+
+    int getFailoverCount() {
+        return failoverCount;
+    }
+
+    void startBatchIfRequested() {
+        if (isStalled) {
+            controlListeners.forEach(listener -> listener.accept(Outcome.UNAVAILABLE));
+            controlListeners.clear();
+        } else if (!controlListeners.isEmpty() && queue.runningBatches.allowsAnotherBatch()) {
+            new ControlBatch().start(List.of(controlPayload));
+        }
+    }
+
+    void recordFault(ScoreFailure failure) {
+        // The synthetic control row may be the only one that ends or stalls the process.
+        hasSyntheticProbeFailed |=
+                failure.getCause() == ScoreFailure.Cause.FATAL || failure.getCause() == ScoreFailure.Cause.OVERDUE;
+        boolean isRepeatable =
+                !controlPayload.equals(ScorerProfile.INITIAL_CONTROL_PAYLOAD) || !hasSyntheticProbeFailed;
+        health.recordFailure(failure, () -> {
+            if (isRepeatable) {
+                controlListeners.add(_ -> {});
+                queue.dispatchBatches();
+            }
+        });
+    }
+
+    /** Leaves the stalled process for the standby, and returns false if that is not possible. */
+    private boolean failOver() {
+        ScorerSandbox sandbox = queue.findSandbox();
+        if (sandbox == null || !health.tryFailOver(sandbox)) {
+            return false;
+        }
+        failoverCount++;
+        queue.runningBatches.supersedeAll();
+        queue.overdueCalls.abandonStalledCalls(controlStartNanos);
+        return true;
+    }
+
+    /** Scores the control row, for the failures that preceded its start. */
+    private final class ControlBatch extends WatchedBatch {
+        private final List<Consumer<Outcome>> listeners;
+        private Cancellable stallTimer = () -> {};
+
+        ControlBatch() {
+            super(ControlRow.this.queue);
+            listeners = List.copyOf(controlListeners);
+            controlListeners.clear();
+        }
+
+        @Override
+        long getOverdueNanos() {
+            return queue.profile.getOverdueNanos(1)
+                    + 2 * controlNanos
+                    + (queue.hasSandbox() ? CONTROL_MARGIN_NANOS : STAND_IN_CONTROL_MARGIN_NANOS);
+        }
+
+        @Override
+        void supersede() {
+            if (!isSuperseded) {
+                controlListeners.addAll(listeners);
+            }
+            super.supersede();
+        }
+
+        @Override
+        void onOverdue(BatchRunner.RunningCall call) {
+            if (isSuperseded || failOver()) {
+                supersede();
+                thread.setThrottled(true);
+                return;
+            }
+            isStalled = true;
+            queue.overdueCalls.setExempt(queue.hasSandbox());
+            recordFault(ScoreException.OVERDUE_FAILURE);
+            listeners.forEach(listener -> listener.accept(Outcome.UNAVAILABLE));
+            stallTimer = queue.loop.schedule(health.takeStallTimeoutNanos(), () -> {
+                thread.setThrottled(true);
+                queue.overdueCalls.setExempt(false);
+                queue.replaceProcess();
+            });
+        }
+
+        @Override
+        void onFinished(BatchResult result) {
+            if (isSuperseded) {
+                return;
+            }
+            if (result.getEndIndex() == 0 && !detached) {
+                // Its process ended before it started.
+                controlListeners.addAll(listeners);
+                return;
+            }
+            ScoreFailure failure = result.findFirstRowFailure();
+            Outcome outcome = failure == null
+                    ? Outcome.SCORED
+                    : failure.getCause() == ScoreFailure.Cause.THREW ? Outcome.THREW : Outcome.UNAVAILABLE;
+            if (failure == null) {
+                controlNanos = Math.min(result.wallNanos, MAX_CONTROL_SAMPLE_NANOS);
+                controlStartNanos = Math.max(controlStartNanos, startNanos);
+                health.recordSuccess();
+            } else {
+                recordFault(failure);
+            }
+            if (!detached) {
+                listeners.forEach(listener -> listener.accept(outcome));
+                return;
+            }
+            isStalled = false;
+            queue.overdueCalls.setExempt(false);
+            stallTimer.cancel();
+            if (failure == null) {
+                // Another control row shows whether all calls are this slow now.
+                controlListeners.add(_ -> {});
+            }
+        }
+    }
+}

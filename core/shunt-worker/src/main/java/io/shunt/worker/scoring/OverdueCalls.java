@@ -1,0 +1,129 @@
+package io.shunt.worker.scoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.wire.ScoreFailure;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The overdue calls of one {@link ScorerQueue} that each have one row, and the rows that wait for them. */
+final class OverdueCalls {
+    /** A call that has been overdue for this long may hold a lock that later calls need, and the control row does not. */
+    private static final long BLOCKING_CALL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Of the calls in a stalled process, one that started this long after the first probably only waits for its lock. */
+    private static final long BLOCKED_CALL_LAG_NANOS = MILLISECONDS.toNanos(2);
+
+    private static final int MAX_ISOLATED_DUPLICATE_COUNT = 4;
+
+    private final ScorerQueue queue;
+    private final Map<ByteString, OverdueCall> callByPayload = new LinkedHashMap<>();
+    private long duplicateCount;
+
+    OverdueCalls(ScorerQueue queue) {
+        this.queue = queue;
+    }
+
+    @Nullable
+    OverdueCall findCall(ScoreJob.Row row) {
+        return callByPayload.isEmpty() ? null : callByPayload.get(row.getPayload());
+    }
+
+    OverdueCall addCall(ScoreJob.Row row, long startNanos, Processor.IsolatedThread thread) {
+        var call = new OverdueCall(queue.loop, row.getPayload(), row.getQueryHash(), startNanos, thread);
+        callByPayload.put(call.payload, call);
+        waitForCall(call, row);
+        duplicateIfBlocked(call, row.job().deadlineNanos);
+        return call;
+    }
+
+    void removeCall(OverdueCall call) {
+        callByPayload.remove(call.payload, call);
+        call.close();
+    }
+
+    /**
+     * Gives up the calls that became overdue after {@code controlStartNanos}, because their process has stalled. The rows of the
+     * first are suspected, and the others run again.
+     */
+    void abandonStalledCalls(long controlStartNanos) {
+        List<OverdueCall> stalledCalls = new ArrayList<>();
+        for (OverdueCall call : callByPayload.values()) {
+            if (call.overdueSinceNanos > controlStartNanos) {
+                stalledCalls.add(call);
+            } else if (!call.getWaitingRows().isEmpty()) {
+                // It may have taken the lock after the previous control row.
+                queue.reporter.pauseQuery(call.queryHash);
+            }
+        }
+        stalledCalls.sort(Comparator.comparingLong(call -> call.startNanos));
+        for (OverdueCall call : stalledCalls) {
+            if (call.startNanos - stalledCalls.getFirst().startNanos < BLOCKED_CALL_LAG_NANOS) {
+                suspectRows(call);
+            } else {
+                call.getWaitingRows().forEach(queue.waitingRows::requeueRow);
+            }
+            callByPayload.remove(call.payload);
+            call.abandon();
+        }
+    }
+
+    private void suspectRows(OverdueCall call) {
+        queue.reporter.pauseQuery(call.queryHash);
+        List.copyOf(call.getWaitingRows())
+                .forEach(row -> queue.reporter.reportSuspicion(row, ScoreException.OVERDUE_FAILURE));
+    }
+
+    void waitForCall(OverdueCall call, ScoreJob.Row row) {
+        call.addWaitingRow(row);
+        // Until a control row has finished, the whole worker may be slow or paused.
+        if (!row.job().cancelled) {
+            queue.control.requestOutcome(outcome -> {
+                if (!call.getWaitingRows().contains(row)) {
+                    return;
+                }
+                if (outcome == ControlRow.Outcome.UNAVAILABLE) {
+                    queue.reporter.reportSuspicion(row, ScoreException.OVERDUE_FAILURE);
+                } else {
+                    queue.reporter.reportFailure(row, ScoreException.OVERDUE_FAILURE);
+                }
+            });
+        }
+    }
+
+    /** Also runs the row of {@code call} alone if an earlier call may be blocking it, so that it is not blamed for that. */
+    private void duplicateIfBlocked(OverdueCall call, long deadlineNanos) {
+        if (!queue.hasSandbox()
+                || queue.countIsolatedJobs() >= MAX_ISOLATED_DUPLICATE_COUNT
+                || callByPayload.values().stream()
+                        .noneMatch(other -> call.overdueSinceNanos - other.overdueSinceNanos >= BLOCKING_CALL_NANOS)) {
+            return;
+        }
+        var listener = new ScoreListener() {
+            @Override
+            public void onScores(int rowIndex, int[] scores, long[] cpuNanos) {
+                call.isolatedScores = scores;
+                call.getWaitingRows().forEach(row -> queue.reporter.reportScores(row, scores, cpuNanos[0]));
+                call.getWaitingRows().clear();
+                queue.replaceProcess();
+                queue.dispatchBatches();
+            }
+
+            @Override
+            public void onFailure(int rowIndex, ScoreFailure failure) {}
+        };
+        // A negative sequence number differs from that of every other job.
+        call.isolatedJob = queue.submitIsolatedJob(new ScoreJob(
+                List.of(call.payload), _ -> 0, deadlineNanos, deadlineNanos, listener, - ++duplicateCount));
+    }
+
+    void setExempt(boolean isExempt) {
+        callByPayload.values().forEach(call -> call.setExempt(isExempt));
+    }
+}
