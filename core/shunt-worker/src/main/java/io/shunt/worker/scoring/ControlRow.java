@@ -33,7 +33,7 @@ final class ControlRow {
     private final ScorerQueue queue;
     private final ScorerHealth health;
 
-    /** The row that was scored last. If the scorer fails on it now, the fault is this worker's. */
+    /** A row that was scored recently and quickly. If the scorer fails on it now, the fault is this worker's. */
     private ByteString controlPayload = ScorerProfile.INITIAL_CONTROL_PAYLOAD;
 
     /** Each is told the outcome of the next control row. */
@@ -51,6 +51,7 @@ final class ControlRow {
     private long controlStartNanos = Long.MIN_VALUE;
 
     private int failoverCount;
+private long minBatchNanos = Long.MAX_VALUE;
 
     ControlRow(ScorerQueue queue) {
         this.queue = queue;
@@ -62,10 +63,24 @@ final class ControlRow {
         controlListeners.add(listener);
     }
 
-    /** Notes that the scorer has just scored {@code scoredPayload}. */
-    void recordSuccess(ByteString scoredPayload) {
-        controlPayload = scoredPayload;
+    /** Notes that the scorer has just scored {@code scoredPayload}, in a batch that took {@code wallNanos}. */
+    void recordSuccess(ByteString scoredPayload, long wallNanos) {
+        minBatchNanos = Math.min(minBatchNanos, wallNanos);
+        // Repeated slow rows raise the timeout until they are no longer overdue. As the control row, one would delay every verdict on another.
+        if (wallNanos - minBatchNanos <= CONTROL_MARGIN_NANOS) {
+            controlPayload = scoredPayload;
+        }
         health.recordSuccess();
+    }
+
+    /**
+     * Notes that a call has ended the shared process or exhausted its heap. Other calls may linger in that process, and a control
+     * row that succeeds in its successor says nothing about them.
+     */
+    void recordProcessFailure() {
+        queue.runningBatches.supersedeAll();
+        queue.overdueCalls.abandonAll();
+        requestOutcome(_ -> {});
     }
 
     ByteString getPayload() {
@@ -179,7 +194,8 @@ final class ControlRow {
                     : failure.getCause() == ScoreFailure.Cause.THREW ? Outcome.THREW : Outcome.UNAVAILABLE;
             if (failure == null) {
                 controlNanos = Math.min(result.wallNanos, MAX_CONTROL_SAMPLE_NANOS);
-                controlStartNanos = Math.max(controlStartNanos, startNanos);
+                minBatchNanos = Math.min(minBatchNanos, result.wallNanos);
+controlStartNanos = Math.max(controlStartNanos, startNanos);
                 health.recordSuccess();
             } else {
                 recordFault(failure);

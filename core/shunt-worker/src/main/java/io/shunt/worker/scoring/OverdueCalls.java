@@ -74,6 +74,17 @@ final class OverdueCalls {
         }
     }
 
+    /** Gives up every call, because its process has failed. Any of their rows may have caused that. */
+    void abandonAll() {
+        for (OverdueCall call : callByPayload.values()) {
+            if (!call.getWaitingRows().isEmpty()) {
+                suspectRows(call);
+            }
+            call.abandon();
+        }
+        callByPayload.clear();
+    }
+
     private void suspectRows(OverdueCall call) {
         queue.reporter.pauseQuery(call.queryHash);
         List.copyOf(call.getWaitingRows())

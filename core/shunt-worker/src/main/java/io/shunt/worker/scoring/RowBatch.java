@@ -81,9 +81,13 @@ final class RowBatch extends WatchedBatch {
             queue.overdueCalls.removeCall(overdueCall);
         } else if (hasSharedCall() && lastFailure != null) {
             onSharedCallFailed(lastFailure);
-        } else if (!detached) {
-            releaseRows(result, result.getEndIndex());
-        }
+} else if (!detached) {
+releaseRows(result, result.getEndIndex());
+}
+if (result.isFatal()) {
+// A superseded batch ran in a process that the worker has already left.
+if (isSuperseded) { queue.control.requestOutcome(_ -> {}); } else { queue.control.recordProcessFailure(); }
+}
     }
 
     private void onSharedCallFailed(ScoreFailure failure) {
@@ -101,7 +105,7 @@ final class RowBatch extends WatchedBatch {
         for (int index = result.getStartIndex(); index < result.getEndIndex(); index++) {
             reportOutcome(rows.get(index), result, index);
             if (result.findFailure(index) == null) {
-                queue.control.recordSuccess(rows.get(index).getPayload());
+                queue.control.recordSuccess(rows.get(index).getPayload(), result.wallNanos);
             }
         }
         rows.subList(0, result.getStartIndex()).forEach(queue.waitingRows::requeueRow);
@@ -125,7 +129,7 @@ final class RowBatch extends WatchedBatch {
             queue.reporter.reportFailure(row, failure);
         } else if (failure.getCause() == ScoreFailure.Cause.FATAL) {
             queue.reporter.reportSuspicion(row, failure);
-            queue.control.requestOutcome(_ -> {});
+            
         } else {
             queue.control.requestOutcome(outcome -> queue.reporter.reportFailure(
                     row,

@@ -21,7 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Scorer 0 waits and returns 0, scorer 1 throws on parcel "bad", and scorer 2 computes and returns 2. */
+/** Scorer 0 waits and returns 0, scorer 1 throws on parcel "bad", scorer 2 computes and returns 2, and scorer 3 does what the parcel says. */
 class ScorerExecutorTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedNode node = new SimulatedNetwork(scheduler).addNode("rule-0");
@@ -35,7 +35,9 @@ class ScorerExecutorTest {
             loadScorer("local", _ -> {
                 processor.burn(50_000);
                 return 2;
-            }));
+}),
+LoadedScorer.createInWorker("scripted", new ScorerAdapter(this::scoreByParcel), new ScorerLimits(2, 1), processor));
+private final List<String> scriptedParcels = new ArrayList<>();
     private final ScorerExecutor executor = new ScorerExecutor(node.getContext(), _ -> scorers, 1, (_, _, _) -> {});
 
     @Test
@@ -61,11 +63,53 @@ class ScorerExecutorTest {
                 .containsEntry("scorer_row_failures_total{scorer=\"strict\"}", 8.0);
     }
 
+    @Test
+    void keepsAFastControlRowAfterSlowRowsHaveRaisedTheTimeout() {
+        scoreRow("fast", 3);
+        for (int count = 0; count < 5; count++) {
+            scoreRow("slow", 3);
+        }
+        assertThat(scoreRow("slow", 3)).containsExactly("[3]");
+
+        scoreRow("throws", 3);
+
+        assertThat(scriptedParcels).endsWith("throws", "fast");
+    }
+
+    @Test
+    void doesNotBlameARowThatLingersInAFailedProcess() {
+        List<String> outcomes = submitRow("blocks once", 3);
+        scheduler.runFor(Duration.ofMillis(1));
+
+        scoreRow("exhausts the heap", 3);
+
+        assertThat(outcomes).containsExactly("[3]");
+    }
+
+    private int scoreByParcel(Scan scan) {
+        boolean isFirstCall = !scriptedParcels.contains(scan.parcel());
+        scriptedParcels.add(scan.parcel());
+        switch (scan.parcel()) {
+            case "slow" -> processor.sleep(60_000_000);
+            case "blocks once" -> processor.sleep(isFirstCall ? 10_000_000_000L : 0);
+            case "throws" -> throw new IllegalStateException("injected");
+            case "exhausts the heap" -> throw new ScoreException(ScoreFailure.Cause.FATAL, "injected");
+            default -> {}
+        }
+        return 3;
+    }
+
     private LoadedScorer loadScorer(String name, Scorer scorer) {
         return LoadedScorer.createInWorker(name, new ScorerAdapter(scorer), ScorerLimits.UNDECLARED, processor);
     }
 
     private List<String> scoreRow(String parcel, Integer... scorerIndexes) {
+List<String> outcomes = submitRow(parcel, scorerIndexes);
+scheduler.runFor(Duration.ofMillis(100));
+return outcomes;
+}
+
+private List<String> submitRow(String parcel, Integer... scorerIndexes) {
         List<String> outcomes = new ArrayList<>();
         ByteString payload = ScanCodec.encode(
                 Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
@@ -86,7 +130,6 @@ class ScorerExecutorTest {
                         outcomes.add(failure.getCause() + " in scorer " + failure.getScorerIndex());
                     }
                 });
-        scheduler.runFor(Duration.ofMillis(100));
-        return outcomes;
+return outcomes;
     }
 }
