@@ -25,4 +25,8 @@ let one waiting scan starve the sweeps again, as two more testers (models) found
 **Cost.** Such a screen yields to more urgent screens for its whole run. One that needs all workers for over half of its timeout still takes them from the sweeps.
 While sweeps fill the workers, a lone long screen takes half of its timeout, and so is more likely to be repeated for a newer version: with a rule change every 10 s, a gateway's screen took 26.6 s of 30 s instead of 7.4 s, in one run.
 
-**Open.** A screen that has waited behind another starts behind schedule. Beside two such screens, a tester (a model) saw 4 of 19 sweeps time out, against 8 of 14 in 0.2.0.
+**Replaced by one schedule.** The rule above yielded only while the screen was ahead of a rate, so one that needed over half of its timeout never yielded, although it had slack.
+A batch is now due when the screen's finished rows plus an allowance would have run. The allowance is half of the slack, with the later screens' rows counted, and at most four times the screen's own work, which keeps a small screen with a long deadline prompt.
+All earlier tests pass unchanged, and so does the expected failure, which is now `answersASweepBesideAScreenThatNeedsOverHalfOfItsTimeout`. It was not measured on real processes.
+
+**Open before that.** A screen that has waited behind another starts behind schedule. Beside two such screens, a tester (a model) saw 4 of 19 sweeps time out, against 8 of 14 in 0.2.0.

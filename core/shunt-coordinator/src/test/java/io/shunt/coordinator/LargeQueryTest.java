@@ -90,20 +90,16 @@ class LargeQueryTest {
         assertEndsBesideSweeps(screenId, sweepIds, /* timeoutMs= */ 3_000);
     }
 
-    /** The screen needs about 6 s, and the sweep 0.7 s, so both would fit. */
+    /** The screen needs about 6 s, and the sweep 0.7 s, so both fit. */
     @Test
-    void knownIssueStarvesASweepBesideAScreenThatNeedsOverHalfOfItsTimeout() {
+    void answersASweepBesideAScreenThatNeedsOverHalfOfItsTimeout() {
         loop.setAfterEachEvent(() -> {});
-        cluster.storeEverywhere(createScans(6_000));
+        List<EncodedScan> storedScans = createScans(6_000);
+        cluster.storeEverywhere(storedScans);
         long screenId = cluster.screen(createScans(50_000), 10_000);
 
-        String code = cluster.await(cluster.sweep(2_000)).getFailure().getCode();
-
+        assertExactResult(cluster.await(cluster.sweep(2_000)), storedScans, 1);
         assertThat(cluster.await(screenId).hasResult()).isTrue();
-        assertThat(code).isIn("", "OVERLOADED", "DEADLINE_EXCEEDED");
-        KnownIssue.expectFailure(
-                "the sweep's error",
-                () -> assertThat(code).as("the sweep's error").isEmpty());
     }
 
     private List<Long> startSweeps() {

@@ -30,7 +30,7 @@ public final class BatchTask extends WorkerTask {
     private final Snapshot snapshot;
     private final ScorerSet knownScorers;
     private final long dueNanos;
-    private final long unboundedDueNanos;
+    private final long urgencyNanos;
     private final List<Attempt> attempts = new ArrayList<>();
     private int rowCount;
     private double scoreWorkNanos;
@@ -43,13 +43,13 @@ public final class BatchTask extends WorkerTask {
         snapshot = head.pipeline.getPlan().getSnapshot();
         knownScorers = head.knownScorers;
         dueNanos = head.pipeline.getTiming().getDueNanos(nowNanos);
-        unboundedDueNanos = head.pipeline.getTiming().getUnboundedDueNanos(nowNanos);
+        urgencyNanos = head.pipeline.getTiming().getUrgencyNanos(nowNanos);
     }
 
     /** Takes the leading rows of {@code stage} up to a running time of {@code batchNanos}, and returns whether more would fit. */
     boolean takeRows(StageExecution stage, double batchNanos, int maxRowCount) {
         // Urgent rows would wait for the reply, and much less urgent ones can cost far more than estimated.
-        if (stage.pipeline.getTiming().getUnboundedDueNanos(sentNanos) - unboundedDueNanos > SAME_URGENCY_NANOS) {
+        if (stage.pipeline.getTiming().getUrgencyNanos(sentNanos) - urgencyNanos > SAME_URGENCY_NANOS) {
             return false;
         }
         Attempt attempt = null;

@@ -5,8 +5,11 @@ import io.shunt.query.cost.SchedulerConfig;
 
 /** Decides when the batches of one {@link RowPipeline} leave, and when they are due on their workers. */
 public final class BatchTiming {
-    /** The batch of a long screen that is behind schedule is due after those of screens with deadlines of up to 500 ms, and before most sweeps' tasks. */
-    private static final long MAX_SCREEN_BATCH_DELAY_NANOS = 125_000_000;
+    /** A long screen's batch is never due sooner, so screens with deadlines of up to 500 ms go first. Most sweeps are due later. */
+    private static final long MIN_LONG_SCREEN_DELAY_NANOS = 125_000_000;
+
+    /** A long screen yields to sweeps for at most this multiple of its own running time. */
+    private static final double MAX_YIELD_RATIO = 4;
 
     private final RowPipeline pipeline;
     private final RowScheduler scheduler;
@@ -36,37 +39,41 @@ public final class BatchTiming {
                         || (hasEarlierRows && stage.getWaitNanos(nowNanos) < deadlines.getMaxBatchNanos() / 4));
     }
 
-    /** Returns the time by which workers order a task of {@code nowNanos}. Only a sweep that is about to miss overtakes screens. */
+    /** Returns the time by which workers order a task of {@code nowNanos}. A sweep is due at its deadline, and a short screen after one step. */
     public long getDueNanos(long nowNanos) {
-        long boundedNanos = computeDueNanos(nowNanos, MAX_SCREEN_BATCH_DELAY_NANOS);
-        long unboundedNanos = getUnboundedDueNanos(nowNanos);
-        return unboundedNanos > boundedNanos && isAheadOfSchedule(nowNanos) ? unboundedNanos : boundedNanos;
-    }
-
-    /** Returns whether the rate so far finishes all rows, and those that wait behind them, within half of the timeout. */
-    private boolean isAheadOfSchedule(long nowNanos) {
-        int rowCount = pipeline.getLedger().getRows().size();
-        double elapsedShare = 1 - (double) (deadlines.getFirstNanos() - nowNanos) / deadlines.getTimeoutNanos();
-        int finishedCount = rowCount - pipeline.getLedger().getUnfinishedCount();
-        return finishedCount > 0 && finishedCount > 2 * elapsedShare * (rowCount + scheduler.countLaterRows(pipeline));
-    }
-
-    /** Returns the due time without the bound for long screens. It decides which rows may share a task. */
-    long getUnboundedDueNanos(long nowNanos) {
-        return computeDueNanos(nowNanos, Long.MAX_VALUE);
-    }
-
-    private long computeDueNanos(long nowNanos, long maxDelayNanos) {
         if (scheduler.getLane() == Lane.SWEEP) {
             return deadlines.getFirstNanos();
         }
         SchedulerConfig config = scheduler.getConfig();
+        long startNanos = deadlines.getFirstNanos() - deadlines.getTimeoutNanos();
         long stepNanos = config.getStepNanos(deadlines.getTimeoutNanos());
-        // Once a fixed due time had passed, all further batches of such a screen would overtake every newer screen.
-        boolean isLongRunning = stepNanos > BatchTask.SAME_URGENCY_NANOS
-                || pipeline.getLedger().getRows().size() > config.maxBatchRowCount;
-        return isLongRunning
-                ? nowNanos + Math.min(maxDelayNanos, config.getStepNanos(deadlines.getFirstNanos() - nowNanos))
-                : deadlines.getFirstNanos() - deadlines.getTimeoutNanos() + stepNanos;
+        if (stepNanos <= BatchTask.SAME_URGENCY_NANOS && pipeline.getLedger().getRows().size() <= config.maxBatchRowCount) {
+            return startNanos + stepNanos;
+        }
+        return Math.max(
+                startNanos + computeScheduledNanos(),
+                Math.min(nowNanos + MIN_LONG_SCREEN_DELAY_NANOS, getUrgencyNanos(nowNanos)));
     }
+
+    /**
+     * Returns when a long screen's next batch should run, counted from its start: after the rows that it has finished, plus the
+     * time that it gives to sweeps. That is half of the slack that it and the screens behind it have.
+     */
+    private long computeScheduledNanos() {
+        double rowNanos = scheduler.getCostModel().predictBottleneckRowNanos();
+        int rowCount = pipeline.getLedger().getRows().size();
+        double slackNanos = deadlines.getTimeoutNanos() - rowNanos * (rowCount + scheduler.countLaterRows(pipeline));
+        double yieldNanos = Math.min(slackNanos / 2, MAX_YIELD_RATIO * rowNanos * rowCount);
+        return (long) (rowNanos * (rowCount - pipeline.getLedger().getUnfinishedCount()) + yieldNanos);
+    }
+
+    /** Returns the time by which the query needs its next reply. Rows share a task only if theirs are close. */
+    long getUrgencyNanos(long nowNanos) {
+        return scheduler.getLane() == Lane.SWEEP
+                ? deadlines.getFirstNanos()
+                : nowNanos + scheduler.getConfig().getStepNanos(deadlines.getFirstNanos() - nowNanos);
+    }
+
+
+
 }
