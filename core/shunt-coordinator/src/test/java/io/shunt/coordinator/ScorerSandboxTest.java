@@ -176,7 +176,7 @@ class ScorerSandboxTest {
     }
 
     static IntStream listSeeds() {
-        return IntStream.range(0, 20);
+        return IntStream.range(0, 100);
     }
 
     @Test

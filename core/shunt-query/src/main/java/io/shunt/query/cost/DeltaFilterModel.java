@@ -37,21 +37,17 @@ public final class DeltaFilterModel {
         return rowCount == 0 ? 0 : candidateCount / rowCount;
     }
 
-    /** Returns the cost of reading and filtering one stored row of {@code rowBytes} at {@code site}. */
+    /** Returns the cost of filtering one stored row of {@code rowBytes} at {@code site}. It omits the rows that pass, which travel either way. */
     Cost estimateCost(Site site, double selectivity, double rowBytes) {
         if (site == Site.COORDINATOR) {
-            return new Cost(0, 0, rowBytes, CostModel.CPU_NANOS_PER_BYTE * rowBytes);
+            double discardedBytes = (1 - selectivity) * rowBytes;
+            return new Cost(0, 0, discardedBytes, CostModel.CPU_NANOS_PER_BYTE * discardedBytes);
         }
         if (!fitsReplica) {
             return Cost.INFEASIBLE;
         }
         double sliceRowCount = Math.min(FULL_SLICE_BYTES, SliceSource.MAX_LISTED_BYTES / selectivity) / rowBytes;
-        double listedBytes = selectivity * rowBytes;
         double requestBytes = deltaBytes / sliceRowCount;
-        return new Cost(
-                0,
-                0,
-                listedBytes + requestBytes,
-                CostModel.CPU_NANOS_PER_BYTE * (listedBytes + DELTA_BYTE_COST * requestBytes));
+        return new Cost(0, 0, requestBytes, CostModel.CPU_NANOS_PER_BYTE * DELTA_BYTE_COST * requestBytes);
     }
 }

@@ -227,6 +227,6 @@ public final class Optimizer {
             }
         }
         // With the valid bound, an observation between the two would cause a search that changes nothing.
-        return invalid;
+        return invalid == limit ? valid : invalid;
     }
 }

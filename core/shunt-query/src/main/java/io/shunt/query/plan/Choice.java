@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** One decision of a {@link PhysicalPlan}: the alternative that it runs, the one that it rejected, and when that would be cheaper. */
 public record Choice(String subject, Alternative chosen, Alternative rejected, ValidityRange validity) {
-    /** {@code cost} is that of the whole plan with this alternative, or that of the read for the site of a filter. */
+    /** {@code cost} is that of the whole plan with this alternative, or that of the filter alone for its site. */
     public record Alternative(String name, Cost cost) {}
 
     /** The values of {@code statistic} for which switching is not worthwhile. The plan was costed at {@code estimate}. */

@@ -178,6 +178,17 @@ class OptimizerTest {
         assertThat(optimize(null).shape().filterSite()).isEqualTo(expectedSite);
     }
 
+    @Test
+    void movesASmallFilterOnceEveryRowPasses() {
+        query.filter = new DeltaFilterModel(100, 0);
+        PhysicalPlan atReplica = optimize(null);
+
+        query.estimates.put(Statistic.FILTER_SELECTIVITY, 1.0);
+
+        assertThat(atReplica.choices().getLast().validity().contains(1)).isFalse();
+        assertThat(optimize(atReplica).shape().filterSite()).isEqualTo(Site.COORDINATOR);
+    }
+
     private void addImageScorer(long cpuNanos, double neededShare) {
         plan = Planner.planScreen(ON_DEMAND_SNAPSHOT);
         for (int sample = 0; sample < 1_000; sample++) {

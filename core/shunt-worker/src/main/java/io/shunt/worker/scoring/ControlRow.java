@@ -51,7 +51,7 @@ final class ControlRow {
     private long controlStartNanos = Long.MIN_VALUE;
 
     private int failoverCount;
-private long minBatchNanos = Long.MAX_VALUE;
+    private long minBatchNanos = Long.MAX_VALUE;
 
     ControlRow(ScorerQueue queue) {
         this.queue = queue;
@@ -66,7 +66,8 @@ private long minBatchNanos = Long.MAX_VALUE;
     /** Notes that the scorer has just scored {@code scoredPayload}, in a batch that took {@code wallNanos}. */
     void recordSuccess(ByteString scoredPayload, long wallNanos) {
         minBatchNanos = Math.min(minBatchNanos, wallNanos);
-        // Repeated slow rows raise the timeout until they are no longer overdue. As the control row, one would delay every verdict on another.
+        // Repeated slow rows raise the timeout until they are no longer overdue. As the control row, one would delay
+        // every verdict on another.
         if (wallNanos - minBatchNanos <= CONTROL_MARGIN_NANOS) {
             controlPayload = scoredPayload;
         }
@@ -195,7 +196,7 @@ private long minBatchNanos = Long.MAX_VALUE;
             if (failure == null) {
                 controlNanos = Math.min(result.wallNanos, MAX_CONTROL_SAMPLE_NANOS);
                 minBatchNanos = Math.min(minBatchNanos, result.wallNanos);
-controlStartNanos = Math.max(controlStartNanos, startNanos);
+                controlStartNanos = Math.max(controlStartNanos, startNanos);
                 health.recordSuccess();
             } else {
                 recordFault(failure);

@@ -81,13 +81,17 @@ final class RowBatch extends WatchedBatch {
             queue.overdueCalls.removeCall(overdueCall);
         } else if (hasSharedCall() && lastFailure != null) {
             onSharedCallFailed(lastFailure);
-} else if (!detached) {
-releaseRows(result, result.getEndIndex());
-}
-if (result.isFatal()) {
-// A superseded batch ran in a process that the worker has already left.
-if (isSuperseded) { queue.control.requestOutcome(_ -> {}); } else { queue.control.recordProcessFailure(); }
-}
+        } else if (!detached) {
+            releaseRows(result, result.getEndIndex());
+        }
+        if (result.isFatal()) {
+            // A superseded batch ran in a process that the worker has already left.
+            if (isSuperseded) {
+                queue.control.requestOutcome(_ -> {});
+            } else {
+                queue.control.recordProcessFailure();
+            }
+        }
     }
 
     private void onSharedCallFailed(ScoreFailure failure) {
@@ -129,7 +133,7 @@ if (isSuperseded) { queue.control.requestOutcome(_ -> {}); } else { queue.contro
             queue.reporter.reportFailure(row, failure);
         } else if (failure.getCause() == ScoreFailure.Cause.FATAL) {
             queue.reporter.reportSuspicion(row, failure);
-            
+
         } else {
             queue.control.requestOutcome(outcome -> queue.reporter.reportFailure(
                     row,

@@ -35,9 +35,10 @@ class ScorerExecutorTest {
             loadScorer("local", _ -> {
                 processor.burn(50_000);
                 return 2;
-}),
-LoadedScorer.createInWorker("scripted", new ScorerAdapter(this::scoreByParcel), new ScorerLimits(2, 1), processor));
-private final List<String> scriptedParcels = new ArrayList<>();
+            }),
+            LoadedScorer.createInWorker(
+                    "scripted", new ScorerAdapter(this::scoreByParcel), new ScorerLimits(2, 1), processor));
+    private final List<String> scriptedParcels = new ArrayList<>();
     private final ScorerExecutor executor = new ScorerExecutor(node.getContext(), _ -> scorers, 1, (_, _, _) -> {});
 
     @Test
@@ -104,12 +105,12 @@ private final List<String> scriptedParcels = new ArrayList<>();
     }
 
     private List<String> scoreRow(String parcel, Integer... scorerIndexes) {
-List<String> outcomes = submitRow(parcel, scorerIndexes);
-scheduler.runFor(Duration.ofMillis(100));
-return outcomes;
-}
+        List<String> outcomes = submitRow(parcel, scorerIndexes);
+        scheduler.runFor(Duration.ofMillis(100));
+        return outcomes;
+    }
 
-private List<String> submitRow(String parcel, Integer... scorerIndexes) {
+    private List<String> submitRow(String parcel, Integer... scorerIndexes) {
         List<String> outcomes = new ArrayList<>();
         ByteString payload = ScanCodec.encode(
                 Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
@@ -130,6 +131,6 @@ private List<String> submitRow(String parcel, Integer... scorerIndexes) {
                         outcomes.add(failure.getCause() + " in scorer " + failure.getScorerIndex());
                     }
                 });
-return outcomes;
+        return outcomes;
     }
 }

@@ -47,7 +47,8 @@ public final class BatchTiming {
         SchedulerConfig config = scheduler.getConfig();
         long startNanos = deadlines.getFirstNanos() - deadlines.getTimeoutNanos();
         long stepNanos = config.getStepNanos(deadlines.getTimeoutNanos());
-        if (stepNanos <= BatchTask.SAME_URGENCY_NANOS && pipeline.getLedger().getRows().size() <= config.maxBatchRowCount) {
+        if (stepNanos <= BatchTask.SAME_URGENCY_NANOS
+                && pipeline.getLedger().getRows().size() <= config.maxBatchRowCount) {
             return startNanos + stepNanos;
         }
         return Math.max(
@@ -73,7 +74,4 @@ public final class BatchTiming {
                 ? deadlines.getFirstNanos()
                 : nowNanos + scheduler.getConfig().getStepNanos(deadlines.getFirstNanos() - nowNanos);
     }
-
-
-
 }
