@@ -19,6 +19,8 @@ final class BatchPacer {
     private static final double MIN_LOOP_IDLE_SHARE = 0.4;
     private static final double MEMORY_NANOS = MILLISECONDS.toNanos(200);
 
+    private static final int MAX_UNPACED_QUERY_COUNT = 4;
+
     private final SchedulerConfig config;
     private final CostModel model;
     private int intakeNodeCount = 1;
@@ -28,6 +30,9 @@ final class BatchPacer {
     private long sampledBusyNanos;
     private double rowsPerNano;
     private double busyShare;
+    /** The present count is least just after a write, when the next one is scheduled. */
+    private double meanQueryCount;
+
     private long intervalNanos;
 
     BatchPacer(SchedulerConfig config, CostModel model) {
@@ -50,10 +55,11 @@ final class BatchPacer {
     }
 
     /** {@code busyNanos} is the total time for which the event loop has been busy. */
-    void refresh(long busyNanos, long nowNanos) {
+    void refresh(int queryCount, long busyNanos, long nowNanos) {
         double retainedShare = MEMORY_NANOS / (MEMORY_NANOS + (double) (nowNanos - sampledAtNanos));
         rowsPerNano = retainedShare * (rowsPerNano + unsampledRowCount / MEMORY_NANOS);
         busyShare = retainedShare * (busyShare + (busyNanos - sampledBusyNanos) / MEMORY_NANOS);
+        meanQueryCount = retainedShare * meanQueryCount + (1 - retainedShare) * queryCount;
         unsampledRowCount = 0;
         sampledAtNanos = nowNanos;
         sampledBusyNanos = busyNanos;
@@ -68,7 +74,14 @@ final class BatchPacer {
                 * (model.predictNeededScoreNanos() + model.getJoinCosts().getMeanCpuNanos());
         double coresPerReplica = CLUSTER_BUDGET_CORES * idleShare * idleShare / intakeNodeCount
                 + MAX_WORK_SHARE * headroom * workCores / messagesPerWrite;
-        intervalNanos = Math.max(config.tickNanos, (long) (config.exchangeCpuNanos / coresPerReplica));
+        double affordableNanos = Math.max((double) config.tickNanos, config.exchangeCpuNanos / coresPerReplica);
+        // With few queries, a wait would find none to share it.
+        intervalNanos = (long) Math.min(affordableNanos, 2 * config.tickNanos * Math.max(0, meanQueryCount - 1));
+    }
+
+    /** Returns whether enough queries run at once for every batch to serve several. */
+    boolean isPaced() {
+        return meanQueryCount > MAX_UNPACED_QUERY_COUNT;
     }
 
     long getIntervalNanos() {

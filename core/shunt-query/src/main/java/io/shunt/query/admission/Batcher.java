@@ -25,8 +25,6 @@ public final class Batcher {
 
     private static final double ROW_DELAY_SHARE = 0.4;
 
-    private static final int MAX_UNPACED_QUERY_COUNT = 4;
-
     private final SchedulerConfig config;
     private final CostModel model;
     private final EventLoop loop;
@@ -63,17 +61,17 @@ public final class Batcher {
 
     /** Adapts the intervals to the recent load. */
     public void refresh(long nowNanos) {
-        pacer.refresh(loop.getBusyNanos(), nowNanos);
+        pacer.refresh(queryCount.getAsInt(), loop.getBusyNanos(), nowNanos);
     }
 
-    /** Returns the interval between writes. With few queries, a wait would find none to share it. */
+    /** Returns the interval between writes. */
     public long getIntervalNanos() {
-        return Math.min(pacer.getIntervalNanos(), 2 * config.tickNanos * Math.max(0, queryCount.getAsInt() - 1));
+        return pacer.getIntervalNanos();
     }
 
     /** Returns whether enough queries are running for every batch to serve several. */
     public boolean isPaced() {
-        return queryCount.getAsInt() > MAX_UNPACED_QUERY_COUNT;
+        return pacer.isPaced();
     }
 
     /** Returns the interval between screens' batches of rows. */

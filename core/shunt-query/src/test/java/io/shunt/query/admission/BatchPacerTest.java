@@ -11,6 +11,14 @@ import org.junit.jupiter.api.Test;
 
 class BatchPacerTest {
     private final CostModel model = createCostModel();
+    private int queryCount = 100;
+
+    @Test
+    void neverDelaysASequentialCaller() {
+        queryCount = 1;
+
+        assertThat(measureIntervalNanos(400, 1_000, 0.1)).isZero();
+    }
 
     @Test
     void writesOftenInASmallIdleCluster() {
@@ -45,7 +53,7 @@ class BatchPacerTest {
         for (long nowNanos = 10 * MILLISECOND; nowNanos <= 2_000 * MILLISECOND; nowNanos += 10 * MILLISECOND) {
             pacer.recordScreenedRows(rowsPerSecond / 100);
             pacer.recordWrite(4);
-            pacer.refresh((long) (busyShare * (double) nowNanos), nowNanos);
+            pacer.refresh(queryCount, (long) (busyShare * (double) nowNanos), nowNanos);
         }
         return pacer.getIntervalNanos();
     }
