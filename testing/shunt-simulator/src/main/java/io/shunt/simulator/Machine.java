@@ -156,7 +156,7 @@ final class Machine {
 
     private Loop createLoop(int loopIndex) {
         SimulatedNode endpoint = environment.network().addNode(LoopIds.formatLoopId(node.id(), loopIndex));
-        endpoint.getLoop().setWakeUpCostNanos(getWakeUpNanos());
+        endpoint.getLoop().setWakeUpCostNanos(environment.costs().getWarmWakeUpNanos(), getWakeUpNanos());
         var resources = new Resources(endpoint);
         NodeAssembly assembly;
         try {

@@ -14,7 +14,10 @@ public final class SimulatedEventLoop implements EventLoop {
     /** An iteration lets virtual time catch up after this long, so that it sees a change of its speed. */
     private static final long MAX_RUN_AHEAD_NANOS = 10_000_000;
 
-    private final VirtualScheduler scheduler;
+    /** After a sleep this long, the caches hold none of the loop's code and data. */
+ private static final double COOLING_NANOS = 4_000_000;
+
+ private final VirtualScheduler scheduler;
     private final RandomGenerator random;
     private final CpuQuota quota;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
@@ -25,7 +28,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     private Runnable afterEachEvent = () -> {};
     private long loopCpuNanos;
-    private long wakeUpCostNanos;
+    private long wakeUpCostNanos; private long warmWakeUpCostNanos;
     private double slowdown = 1;
     private long wallClockOffsetMillis;
     private long busyUntilNanos = -1;
@@ -155,9 +158,8 @@ public final class SimulatedEventLoop implements EventLoop {
         this.slowdown = slowdown;
     }
 
-    /** Sets the CPU time of an iteration that finds the loop idle. */
-    public void setWakeUpCostNanos(long wakeUpCostNanos) {
-        this.wakeUpCostNanos = wakeUpCostNanos;
+    /** Sets the CPU time of an iteration that finds the loop idle, after the shortest sleep and after a long one. */
+ public void setWakeUpCostNanos(long warmNanos, long coldNanos) { warmWakeUpCostNanos = warmNanos; wakeUpCostNanos = coldNanos;
     }
 
     /** Sets a callback that runs after every message, timer and task, to check invariants. */
@@ -217,7 +219,8 @@ public final class SimulatedEventLoop implements EventLoop {
         iterationPending = true;
         if (!isPaused() && !stopped) {
             if (busyUntilNanos < scheduler.nanoTime()) {
-                consumeCpu(wakeUpCostNanos);
+                double idleNanos = (double) (scheduler.nanoTime() - busyUntilNanos);
+ consumeCpu(warmWakeUpCostNanos + (long) ((wakeUpCostNanos - warmWakeUpCostNanos) * Math.min(1, idleNanos / COOLING_NANOS)));
             }
             if (remainingInputCount == 0) {
                 remainingInputCount = inputs.size();
