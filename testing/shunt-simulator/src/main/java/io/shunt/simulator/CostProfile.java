@@ -12,7 +12,8 @@ public enum CostProfile {
     HIGH(80_000, 80_000, 80_000, new NetworkCosts(60_000, 40_000, 25_000, 16));
 
     private final long workerWakeUpNanos;
-    private final long coordinatorWakeUpNanos; private final long warmWakeUpNanos;
+    private final long coordinatorWakeUpNanos;
+    private final long warmWakeUpNanos;
 
     @SuppressWarnings("ImmutableEnumChecker") // The record holds only numbers.
     private final NetworkCosts networkCosts;
@@ -20,13 +21,16 @@ public enum CostProfile {
     CostProfile(long workerWakeUpNanos, long coordinatorWakeUpNanos, long warmWakeUpNanos, NetworkCosts networkCosts) {
         this.workerWakeUpNanos = workerWakeUpNanos;
         this.coordinatorWakeUpNanos = coordinatorWakeUpNanos;
-        this.warmWakeUpNanos = warmWakeUpNanos; this.networkCosts = networkCosts;
+        this.warmWakeUpNanos = warmWakeUpNanos;
+        this.networkCosts = networkCosts;
     }
 
     /** Returns the cost of a wake-up after a sleep so short that the caches are still warm. */
- long getWarmWakeUpNanos() { return warmWakeUpNanos; }
+    long getWarmWakeUpNanos() {
+        return warmWakeUpNanos;
+    }
 
- long getWakeUpNanos(Role role) {
+    long getWakeUpNanos(Role role) {
         return switch (role) {
             case INTAKE, RULE, MIXED -> workerWakeUpNanos;
             case COORDINATOR, CATALOG -> coordinatorWakeUpNanos;

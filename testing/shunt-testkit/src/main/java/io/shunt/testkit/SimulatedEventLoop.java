@@ -15,9 +15,9 @@ public final class SimulatedEventLoop implements EventLoop {
     private static final long MAX_RUN_AHEAD_NANOS = 10_000_000;
 
     /** After a sleep this long, the caches hold none of the loop's code and data. */
- private static final double COOLING_NANOS = 4_000_000;
+    private static final double COOLING_NANOS = 4_000_000;
 
- private final VirtualScheduler scheduler;
+    private final VirtualScheduler scheduler;
     private final RandomGenerator random;
     private final CpuQuota quota;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
@@ -28,7 +28,8 @@ public final class SimulatedEventLoop implements EventLoop {
 
     private Runnable afterEachEvent = () -> {};
     private long loopCpuNanos;
-    private long wakeUpCostNanos; private long warmWakeUpCostNanos;
+    private long wakeUpCostNanos;
+    private long warmWakeUpCostNanos;
     private double slowdown = 1;
     private long wallClockOffsetMillis;
     private long busyUntilNanos = -1;
@@ -159,7 +160,9 @@ public final class SimulatedEventLoop implements EventLoop {
     }
 
     /** Sets the CPU time of an iteration that finds the loop idle, after the shortest sleep and after a long one. */
- public void setWakeUpCostNanos(long warmNanos, long coldNanos) { warmWakeUpCostNanos = warmNanos; wakeUpCostNanos = coldNanos;
+    public void setWakeUpCostNanos(long warmNanos, long coldNanos) {
+        warmWakeUpCostNanos = warmNanos;
+        wakeUpCostNanos = coldNanos;
     }
 
     /** Sets a callback that runs after every message, timer and task, to check invariants. */
@@ -220,7 +223,8 @@ public final class SimulatedEventLoop implements EventLoop {
         if (!isPaused() && !stopped) {
             if (busyUntilNanos < scheduler.nanoTime()) {
                 double idleNanos = (double) (scheduler.nanoTime() - busyUntilNanos);
- consumeCpu(warmWakeUpCostNanos + (long) ((wakeUpCostNanos - warmWakeUpCostNanos) * Math.min(1, idleNanos / COOLING_NANOS)));
+                consumeCpu(warmWakeUpCostNanos
+                        + (long) ((wakeUpCostNanos - warmWakeUpCostNanos) * Math.min(1, idleNanos / COOLING_NANOS)));
             }
             if (remainingInputCount == 0) {
                 remainingInputCount = inputs.size();

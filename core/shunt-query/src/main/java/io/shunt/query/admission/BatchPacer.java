@@ -7,7 +7,7 @@ import io.shunt.query.cost.SchedulerConfig;
 
 /**
  * Computes the shortest interval between writes that this coordinator can afford. Its messages have a budget of CPU time: a
- * share of the work of the rows that they carry, and a share of one core for the whole cluster. Both shrink to nothing
+ * share of the work of the rows that they carry, and a share of one core for the whole cluster. Both shrink
  * as the workers or this event loop fill up. See journal/decisions/batch-timers.md.
  */
 final class BatchPacer {
@@ -17,6 +17,9 @@ final class BatchPacer {
     private static final double MIN_WORKER_IDLE_SHARE = 0.1;
 
     private static final double MIN_LOOP_IDLE_SHARE = 0.4;
+    /** It shrinks no further, because a moment of full load would otherwise delay every screen to its limit. */
+    private static final double MIN_HEADROOM = 0.4;
+
     private static final double MEMORY_NANOS = MILLISECONDS.toNanos(200);
 
     private static final int MAX_UNPACED_QUERY_COUNT = 4;
@@ -67,9 +70,11 @@ final class BatchPacer {
         double utilization = Math.max(
                 model.getIntakePool().getUtilization(), model.getJoinPool().getUtilization());
         double idleShare = Math.max(0.01, 1 - Math.max(utilization, busyShare));
-        // A steeper function would make the interval oscillate.
+
         double headroom = Math.clamp(
-                Math.min((1 - utilization) / MIN_WORKER_IDLE_SHARE, (1 - busyShare) / MIN_LOOP_IDLE_SHARE), 0, 1);
+                Math.min((1 - utilization) / MIN_WORKER_IDLE_SHARE, (1 - busyShare) / MIN_LOOP_IDLE_SHARE),
+                MIN_HEADROOM,
+                1);
         double workCores = rowsPerNano
                 * (model.predictNeededScoreNanos() + model.getJoinCosts().getMeanCpuNanos());
         double coresPerReplica = CLUSTER_BUDGET_CORES * idleShare * idleShare / intakeNodeCount

@@ -86,10 +86,7 @@ public final class Batcher {
 
     /** Schedules the next pin round. */
     public void schedulePin(long timeoutNanos, long nowNanos) {
-        pinTimer.addQuery(
-                (long) (PIN_DELAY_SHARE * getIntervalNanos()),
-                (long) (PIN_DELAY_SHARE * getMaxDelayNanos(timeoutNanos)),
-                nowNanos);
+        pinTimer.addQuery(getIntervalNanos(), (long) (PIN_DELAY_SHARE * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
     /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */

@@ -37,9 +37,10 @@ class BatchPacerTest {
 
     @Test
     void savesMessagesWhileWorkersAreFull() {
+        long idleNanos = measureIntervalNanos(4, 10_000, 0.1);
         fillPool(model.getJoinPool(), 4, 1, 1);
 
-        assertThat(measureIntervalNanos(4, 10_000, 0.1)).isGreaterThan(20 * MILLISECOND);
+        assertThat(measureIntervalNanos(4, 10_000, 0.1)).isBetween(3 * idleNanos, 4 * idleNanos);
     }
 
     @Test

@@ -22,6 +22,8 @@ import io.shunt.query.replan.Reoptimizer;
  * queue on another.
  */
 public final class RowScheduler {
+    private static final double MAX_LAST_BATCH_RATIO = 1.5;
+
     private final Lane lane;
     private final SchedulerConfig config;
     private final CostModel model;
@@ -173,7 +175,8 @@ public final class RowScheduler {
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
         long maxBatchNanos = head.pipeline.getDeadlines().getMaxBatchNanos();
-        double batchNanos = lane == Lane.SCREEN && batcher.isPaced()
+        boolean isPaced = lane == Lane.SCREEN && batcher.isPaced();
+        double batchNanos = isPaced
                 ? model.computeScreenBatchNanos(pool, work, batcher.getRowIntervalNanos(), maxBatchNanos)
                 : model.computeBatchNanos(pool, work, maxBatchNanos);
         double queuedNanos = pool.predictRunNanos(
@@ -182,19 +185,22 @@ public final class RowScheduler {
             return Outcome.BATCH_NOT_FULL;
         }
         // Equal batches leave no remainder of a row or two, which would cost a whole exchange.
-        batchNanos = queuedNanos / (double) Math.max(1, Math.round(queuedNanos / batchNanos));
+        long batchCount = Math.max(1, Math.round(queuedNanos / batchNanos));
+        batchNanos = queuedNanos / (double) batchCount;
         Work batchWork = work.multiply(batchNanos / pool.predictRunNanos(work));
         NodeSelector.Selection selection = selector.selectNode(pool, head, fragment, batchWork, backlogNanos, nowNanos);
         NodeModel node = selection.node();
         if (node == null) {
             return selection.hasFreeNode() ? Outcome.NO_SUITABLE_NODE : Outcome.NO_FREE_NODE;
         }
+        // A worker that is a little slower than its pool must not leave such a remainder either.
+        double limitNanos = isPaced && batchCount == 1 ? MAX_LAST_BATCH_RATIO * batchNanos : batchNanos;
         var task = new BatchTask(tasks, fragment, node, head, nowNanos);
         StageExecution stage = head;
         while (stage != null
                 && (!stage.canShareTaskWith(head)
                         || stage.isPausedOn(node, nowNanos)
-                        || task.takeRows(stage, batchNanos, config.maxBatchRowCount))) {
+                        || task.takeRows(stage, limitNanos, config.maxBatchRowCount))) {
             stage = queue.getStages().higher(stage);
         }
         task.send(config.batchOverrunNanos, model.getScoreWaitNanos(fragment.scorers()));
