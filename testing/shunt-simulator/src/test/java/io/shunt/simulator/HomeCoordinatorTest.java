@@ -6,6 +6,8 @@ import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.report.Report;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Homes, borrowing and overload control together, as a report shows them. */
 class HomeCoordinatorTest {
@@ -43,16 +45,19 @@ class HomeCoordinatorTest {
         assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 
-    @Test
-    void fullCoordinatorsRefuseSweepsAnswerScreensAndRecover() {
+    /** At a factor of 6 the coordinators are only just full. */
+    @ParameterizedTest
+    @CsvSource({"6, 0", "7, 20"})
+    void fullCoordinatorsRefuseSweepsAnswerScreensAndRecover(int factor, long minRefusedCount) {
         Report report = simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("faults", """
-                [{"kind": "slow_cpu", "target": {"role": "coordinator"}, "factor": 6, "at_s": 0, "for_s": 3}]"""));
+                [{"kind": "slow_cpu", "target": {"role": "coordinator"}, "factor": %d, "at_s": 0, "for_s": 3}]""".formatted(factor)));
 
         Map<String, Report.ClassSummary> during = report.windows().get("during").classes();
         assertThat(during.get("belt").missRate()).isLessThan(0.005);
         assertThat(during.get("belt").latencyMs().p50()).isLessThan(75);
         assertThat(during.get("sweep").timedOut())
-                .isLessThan(during.get("sweep").refused() / 20);
+                .isLessThan(Math.max(1, during.get("sweep").refused() / 20));
+        assertThat(during.get("sweep").refused()).isGreaterThanOrEqualTo(minRefusedCount);
         assertThat(report.windows().get("after").classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 

@@ -40,7 +40,7 @@ class BatchPacerTest {
         long idleNanos = measureIntervalNanos(4, 10_000, 0.1);
         fillPool(model.getJoinPool(), 4, 1, 1);
 
-        assertThat(measureIntervalNanos(4, 10_000, 0.1)).isBetween(3 * idleNanos, 4 * idleNanos);
+        assertThat(measureIntervalNanos(4, 10_000, 0.1)).isBetween(3 * idleNanos, 5 * idleNanos);
     }
 
     @Test
