@@ -18,6 +18,10 @@
       <artifactId>shunt-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.shunt</groupId>
       <artifactId>shunt-testkit</artifactId>
       <scope>test</scope>

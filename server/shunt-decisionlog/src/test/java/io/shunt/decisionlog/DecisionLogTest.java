@@ -289,6 +289,35 @@ class DecisionLogTest {
         assertThat(decision.match().ruleIds()).isEqualTo(ruleIds.subList(0, 20_000 - decision.omittedRuleCount()));
     }
 
+    @Test
+    void lookupAndFeedFindTheRowsOfTables() {
+        cluster.publishTopology(cluster.topology.getState().toBuilder()
+                .setEpoch(2)
+                .setRetentionMillis(Duration.ofHours(2).toMillis()));
+        cluster.startCoordinator();
+        List<Scan> scans = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            scans.add(cluster.createScan(0, "P7-7"));
+            cluster.storeScan(scans.getLast());
+            cluster.tryRecord(createSweep("P" + round, 1_000, 2_000));
+            cluster.runFor(Duration.ofMillis(500));
+        }
+        ParcelHistory history = cluster.findParcel("P7-7");
+        assertThat(history.scans()).isEqualTo(scans);
+        assertThat(history.decisions()).hasSize(1);
+        assertThat(history.gaps()).hasSize(1);
+
+        cluster.runFor(Duration.ofMinutes(11));
+        cluster.restartIntakes(0, 1, 2, 3);
+
+        assertThat(cluster.getDisk(0).listFiles()).anyMatch(name -> name.endsWith(".table"));
+        assertThat(cluster.findParcel("P7-7")).isEqualTo(history);
+        for (int index = 0; index < 1_000; index++) {
+            assertThat(cluster.findParcel("P20-" + index).decisions()).hasSize(1);
+        }
+        assertThat(cluster.readFeed(null).decisions().size()).isEqualTo(40_000);
+    }
+
     private Decisions createSweep(String parcelPrefix, int rowCount, int descriptionLength) {
         List<Scan> scans = IntStream.range(0, rowCount)
                 .mapToObj(index -> Scan.builder("intake-0", "1", cluster.getTime(), parcelPrefix + "-" + index)

@@ -1,9 +1,16 @@
 package io.shunt.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.storage.disk.Disk;
+import io.shunt.storage.row.DecisionRows;
+import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows in a range of a segment, and verifies their blocks. One thread at a time may use it. */
 final class BlockReader {
@@ -21,6 +28,11 @@ final class BlockReader {
 
     private final Disk disk;
     private byte[] readBuffer = {};
+    private final RowBuffer decompressedRows = new RowBuffer();
+    /** The pages of a query read one table in turn. */
+    private @Nullable Segment directorySegment;
+
+    private List<Extent> directory = List.of();
 
     BlockReader(Disk disk) {
         this.disk = disk;
@@ -36,22 +48,60 @@ final class BlockReader {
         }
     }
 
+    /** Returns an extent for each block of rows of a segment that has a {@link Segment#table}. */
+    List<Extent> readDirectory(Segment segment) throws CorruptionException {
+        if (!segment.equals(directorySegment)) {
+            try {
+                directory = requireNonNull(segment.table).readDirectory(disk);
+                directorySegment = segment;
+            } catch (IOException exception) {
+                throw new CorruptionException(segment, exception);
+            }
+        }
+        return directory;
+    }
+
+    /** Returns the blocks of a segment's {@link Segment#table} that have {@code parcelHash} or a gap. */
+    List<Extent> findBlocks(Segment segment, int parcelHash) throws CorruptionException {
+        var blockNumbers = new BitSet();
+        try {
+            requireNonNull(segment.table).findBlocks(disk, parcelHash, blockNumbers);
+            if (segment.hasDecisionGaps) {
+                segment.table.findBlocks(disk, DecisionRows.GAP_HASH, blockNumbers);
+            }
+        } catch (IOException exception) {
+            throw new CorruptionException(segment, exception);
+        }
+        return blockNumbers.isEmpty()
+                ? List.of()
+                : blockNumbers.stream().mapToObj(readDirectory(segment)::get).toList();
+    }
+
     private void readRange(Segment segment, int startOffset, int length, ObjIntConsumer<byte[]> onRow)
             throws IOException {
         if (readBuffer.length < length) {
             readBuffer = new byte[length + length / 8];
         }
         byte[] data = readBuffer;
-        int readLength = disk.readInto(Segment.formatFileName(segment.id), startOffset, length, data);
+        int readLength = disk.readInto(segment.fileName, startOffset, length, data);
         for (int end = 0; end < length; ) {
             int start = Blocks.findBlock(data, end, readLength);
             if (start != end && (start < 0 || !segment.isKnownGap(startOffset + end, startOffset + start))) {
                 throw new IOException("no intact block at offset=" + (startOffset + end));
             }
             end = start + Blocks.getLength(data, start);
-            for (int offset = Blocks.getRowsOffset(data, start); offset < end; offset += Rows.getLength(data, offset)) {
-                onRow.accept(data, offset);
+            if (Blocks.getType(data, start) == Blocks.COMPRESSED) {
+                Blocks.decompressRows(data, start, decompressedRows);
+                visitRows(decompressedRows.getArray(), 0, decompressedRows.getSize(), onRow);
+            } else {
+                visitRows(data, Blocks.getRowsOffset(data, start), end, onRow);
             }
+        }
+    }
+
+    private static void visitRows(byte[] rows, int start, int end, ObjIntConsumer<byte[]> onRow) {
+        for (int offset = start; offset < end; offset += Rows.getLength(rows, offset)) {
+            onRow.accept(rows, offset);
         }
     }
 }

@@ -4,8 +4,11 @@ import io.shunt.storage.disk.Disk;
 import io.shunt.storage.row.Bytes;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
 
 /**
  * The checksummed unit of every file. The magic number holds the type of the block and bytes that UTF-8 never has, so a
@@ -26,6 +29,10 @@ public final class Blocks {
     static final byte SEAL = 3;
 
     static final byte JOURNAL_ENTRY = 4;
+    /** Rows in a table: their int32 length, and an LZ4 block. */
+    static final byte COMPRESSED = 5;
+    /** The directory, an index page or the summary of a {@link Table}. */
+    static final byte METADATA = 6;
 
     private static final int MAGIC = 0x53_FE_FF;
     private static final int MAGIC_MASK = 0xFF_FF_FF;
@@ -48,15 +55,20 @@ public final class Blocks {
 
     /** Returns one block that holds {@code content}. */
     static byte[] encode(byte[] content) {
+        return encode(DATA, content);
+    }
+
+    static byte[] encode(byte type, byte[] content) {
         byte[] block = new byte[HEADER_BYTES + content.length];
         System.arraycopy(content, 0, block, HEADER_BYTES, content.length);
-        writeHeader(block, 0, DATA, block.length);
+        writeHeader(block, 0, type, block.length);
         return block;
     }
 
     /** Returns the last block of a segment whose commits end at {@code committedLength}. */
-    static byte[] encodeSeal(int committedLength) {
-        byte[] block = new byte[HEADER_BYTES];
+    static byte[] encodeSeal(int committedLength, byte... content) {
+        byte[] block = new byte[HEADER_BYTES + content.length];
+        System.arraycopy(content, 0, block, HEADER_BYTES, content.length);
         Bytes.putInt(block, COMMIT_OFFSET, committedLength);
         writeHeader(block, 0, SEAL, block.length);
         return block;
@@ -100,6 +112,29 @@ public final class Blocks {
             return blocks;
         }
         return blockOffset == blocks.length ? blocks : Arrays.copyOf(blocks, blockOffset);
+    }
+
+    /** Appends one block with {@code rows} to {@code output}. */
+    static void compressRows(RowBuffer rows, Timestamp timestamp, ByteArrayOutputStream output) {
+        LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
+        int contentOffset = HEADER_BYTES + Integer.BYTES;
+        byte[] block = new byte[contentOffset + compressor.maxCompressedLength(rows.getSize())];
+        int length = contentOffset + compressor.compress(rows.getArray(), 0, rows.getSize(), block, contentOffset);
+        Bytes.putInt(block, HEADER_BYTES, rows.getSize());
+        Bytes.putLong(block, UPTIME_OFFSET, timestamp.uptimeMillis());
+        Bytes.putLong(block, WALL_TIME_OFFSET, timestamp.wallTimeMillis());
+        writeHeader(block, 0, COMPRESSED, length);
+        output.write(block, 0, length);
+    }
+
+    /** Replaces the content of {@code rows} by those of the intact, compressed block at {@code offset}. */
+    static void decompressRows(byte[] data, int offset, RowBuffer rows) {
+        int contentBytes = HEADER_BYTES + Integer.BYTES;
+        rows.clear();
+        rows.reserve(Bytes.getInt(data, offset + HEADER_BYTES));
+        LZ4Factory.fastestInstance()
+                .safeDecompressor()
+                .decompress(data, offset + contentBytes, getLength(data, offset) - contentBytes, rows.getArray(), 0);
     }
 
     public static int alignToPage(int offset) {

@@ -62,13 +62,25 @@ final class FeedRead implements HistoryReader.Read {
         }
         isPlanned = true;
         List<Candidate> candidates = new ArrayList<>();
+        List<Segment> tables = new ArrayList<>();
         for (Segment segment : segmentById.values()) {
             if (segment.maxEpochSecond >= Rows.toEpochSecond(query.getFromNanos())
                     && segment.minEpochSecond <= Rows.toEpochSecond(toNanos)) {
                 addCandidates(segment, segment.extents.getExtents(), candidates);
+                if (segment.table != null && segment.groupIds.contains(groupId)) {
+                    tables.add(segment);
+                }
             }
         }
-        return candidates.isEmpty() ? null : blocks -> readCandidates(candidates, blocks);
+        if (candidates.isEmpty() && tables.isEmpty()) {
+            return null;
+        }
+        return blocks -> {
+            for (Segment table : tables) {
+                addCandidates(table, blocks.readDirectory(table), candidates);
+            }
+            readCandidates(candidates, blocks);
+        };
     }
 
     private void addCandidates(Segment segment, List<Extent> extents, List<Candidate> candidates) {

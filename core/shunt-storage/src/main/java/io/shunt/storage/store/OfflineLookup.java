@@ -12,10 +12,9 @@ public final class OfflineLookup {
     public static HistoryPage findRecords(Disk disk, ParcelQuery query) throws IOException {
         var read = new ParcelRead(ParcelRead.ANY_GROUP_ID, query, Long.MIN_VALUE);
         var blocks = new BlockReader(disk);
-        for (int id : Segment.parseIds(disk.listFiles())) {
-            Segment segment = IndexDelta.compute(
-                            id, 0, disk.read(Segment.formatFileName(id), 0, ScanStore.MAX_SEGMENT_BYTES))
-                    .segment();
+        for (SegmentFile file : SegmentFile.parseNames(disk.listFiles())) {
+            Segment segment =
+                    IndexDelta.verifyBlocks(file, disk.read(file.formatName(), 0, ScanStore.MAX_SEGMENT_BYTES));
             blocks.readRows(segment, 0, segment.length, read::addRow);
         }
         return read.createPage().build();

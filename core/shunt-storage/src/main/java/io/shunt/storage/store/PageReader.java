@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -52,13 +53,14 @@ public final class PageReader {
 
     private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
 
-    private record DiskRead(
-            List<SegmentRange> ranges,
-            int byteCount,
-            RowFilter filter,
-            SliceSource.@Nullable RowVisitor visitor,
-            RowPage.Builder page,
-            Consumer<@Nullable RowPage> onPage) {}
+    /** Collects the rows of a page on the executor's thread, and returns the next page's position unless there is none. */
+    private interface PageSource {
+        RowCursor.@Nullable Builder readRows(ObjIntConsumer<byte[]> onRow) throws BlockReader.CorruptionException;
+    }
+
+    private record PagePlan(int byteCount, PageSource source) {}
+
+    private record DiskRead(int byteCount, Callable<RowPage> readPage, Consumer<@Nullable RowPage> onPage) {}
 
     private final ScanStore store;
     private final BackgroundExecutor executor;
@@ -124,16 +126,15 @@ public final class PageReader {
             long position = cursor.hasLogPosition() || query.getTailBytes() == 0
                     ? cursor.getLogPosition()
                     : findTailPosition(filter, query.getTailBytes());
-            DiskRead read = planDiskRead(
+            PagePlan plan = planDiskRead(
                     filter,
-                    firstSecond,
                     position,
-                    visitor != null || priority == Priority.COPY ? LARGE_PAGE_BYTES : TARGET_PAGE_BYTES,
-                    visitor,
-                    onPage);
-            if (isForMerge) {
-                endAtPosition(read.page(), cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition());
-            }
+                    cursor.getTableOffset(),
+                    visitor != null || priority == Priority.COPY ? LARGE_PAGE_BYTES : TARGET_PAGE_BYTES);
+            long mergeEndPosition = cursor.hasLogPosition() ? cursor.getEndLogPosition() : getEndPosition();
+            long endPosition = isForMerge ? mergeEndPosition : Long.MAX_VALUE;
+            var read = new DiskRead(
+                    plan.byteCount(), () -> readPage(plan.source(), filter, visitor, firstSecond, endPosition), onPage);
             switch (priority) {
                 case MERGE -> queuedReads.addFirst(read);
                 case QUERY -> queuedReads.addLast(read);
@@ -157,15 +158,6 @@ public final class PageReader {
     private long getEndPosition() {
         Map.Entry<Integer, Segment> last = store.getSegments().lastEntry();
         return last == null ? 0 : Segment.toPosition(last.getKey(), last.getValue().length);
-    }
-
-    /** Replicas that merge from each other would otherwise follow each other's logs without end. */
-    private static void endAtPosition(RowPage.Builder page, long endPosition) {
-        if (page.hasNextCursor() && page.getNextCursor().getLogPosition() < endPosition) {
-            page.getNextCursorBuilder().setEndLogPosition(endPosition);
-        } else {
-            page.clearNextCursor();
-        }
     }
 
     /** Returns whether a page of {@code query} that needs the disk would be refused now. */
@@ -217,18 +209,20 @@ public final class PageReader {
     }
 
     /** Reads in log order, so that a query reads each block once, in whatever order its rows arrived. */
-    private DiskRead planDiskRead(
-            RowFilter filter,
-            long firstSecond,
-            long position,
-            int targetBytes,
-            SliceSource.@Nullable RowVisitor visitor,
-            Consumer<@Nullable RowPage> onPage) {
+    private PagePlan planDiskRead(RowFilter filter, long position, int tableOffset, int targetBytes) {
         List<SegmentRange> ranges = new ArrayList<>();
-        RowPage.Builder page = RowPage.newBuilder();
         int byteCount = READ_OVERHEAD_BYTES;
         for (Segment segment :
                 store.getSegments().tailMap(Segment.getId(position)).values()) {
+            if (segment.isTableWithRows(filter)) {
+                if (!ranges.isEmpty()) {
+                    return planRanges(ranges, byteCount, createCursor(segment.file.firstId(), 0));
+                }
+                // A position inside the segments that the table has replaced says nothing about it, so it is read from
+                // its start.
+                int startOffset = segment.file.firstId() == Segment.getId(position) ? tableOffset : 0;
+                return new PagePlan(targetBytes, onRow -> readTable(segment, filter, startOffset, targetBytes, onRow));
+            }
             int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
             for (Extent extent : segment.findExtents(filter)) {
                 int startOffset = Math.max(offset, extent.startOffset);
@@ -236,10 +230,7 @@ public final class PageReader {
                     continue;
                 }
                 if (byteCount >= targetBytes || ranges.size() == MAX_READS_PER_PAGE) {
-                    page.setNextCursor(RowCursor.newBuilder()
-                            .setSecond(firstSecond)
-                            .setLogPosition(Segment.toPosition(segment.id, startOffset)));
-                    return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
+                    return planRanges(ranges, byteCount, createCursor(segment.id, startOffset));
                 }
                 byteCount += extent.endOffset - startOffset;
                 if (!ranges.isEmpty()
@@ -251,13 +242,46 @@ public final class PageReader {
                 ranges.add(new SegmentRange(segment, startOffset, offset));
             }
         }
-        return new DiskRead(ranges, byteCount, filter, visitor, page, onPage);
+        return planRanges(ranges, byteCount, null);
     }
 
-    /** Returns the position from which the extents of {@code filter} have {@code tailBytes}, or 0 if they have fewer. */
+    private PagePlan planRanges(List<SegmentRange> ranges, int byteCount, RowCursor.@Nullable Builder nextCursor) {
+        return new PagePlan(byteCount, onRow -> {
+            for (SegmentRange range : ranges) {
+                blocks.readRows(range.segment(), range.startOffset(), range.endOffset(), onRow);
+            }
+            return nextCursor;
+        });
+    }
+
+    /** Runs on the executor's thread. It reads only the blocks of the filter's stations. */
+    private RowCursor.Builder readTable(
+            Segment table, RowFilter filter, int startOffset, int targetBytes, ObjIntConsumer<byte[]> onRow)
+            throws BlockReader.CorruptionException {
+        int byteCount = 0;
+        for (Extent extent : blocks.readDirectory(table)) {
+            if (extent.startOffset >= startOffset && extent.overlaps(filter)) {
+                if (byteCount >= targetBytes) {
+                    return createCursor(table.file.firstId(), 0).setTableOffset(extent.startOffset);
+                }
+                blocks.readRows(table, extent.startOffset, extent.endOffset, onRow);
+                byteCount += Math.max(TableEncoder.TARGET_BLOCK_BYTES, extent.endOffset - extent.startOffset);
+            }
+        }
+        return createCursor(table.id + 1, 0);
+    }
+
+    private static RowCursor.Builder createCursor(int segmentId, int offset) {
+        return RowCursor.newBuilder().setLogPosition(Segment.toPosition(segmentId, offset));
+    }
+
+    /** Returns the position from which the extents of {@code filter} have {@code tailBytes}, or 0 if they have fewer. A tail has no table. */
     private long findTailPosition(RowFilter filter, int tailBytes) {
         int byteCount = 0;
         for (Segment segment : store.getSegments().sequencedValues().reversed()) {
+            if (segment.isTableWithRows(filter)) {
+                return Segment.toPosition(segment.id + 1, 0);
+            }
             int offset = segment.length;
             List<Extent> extents = new ArrayList<>(segment.findExtents(filter));
             extents.sort(Comparator.comparingInt(extent -> -extent.endOffset));
@@ -277,15 +301,12 @@ public final class PageReader {
             DiskRead read = queuedReads.isEmpty() ? queuedCopyReads.remove() : queuedReads.remove();
             queuedBytes -= read.byteCount();
             runningBytes += read.byteCount();
-            executor.submit(
-                    () -> readRanges(read.ranges(), read.filter(), read.visitor()),
-                    rows -> finishRead(read, read.page().setRows(rows).build()),
-                    exception -> {
-                        if (exception instanceof BlockReader.CorruptionException corruption) {
-                            store.reportReadFailure(corruption.segment, exception);
-                        }
-                        finishRead(read, null);
-                    });
+            executor.submit(read.readPage(), page -> finishRead(read, page), exception -> {
+                if (exception instanceof BlockReader.CorruptionException corruption) {
+                    store.reportReadFailure(corruption.segment, exception);
+                }
+                finishRead(read, null);
+            });
         }
     }
 
@@ -295,19 +316,31 @@ public final class PageReader {
         read.onPage().accept(page);
     }
 
-    /** Runs on the executor's thread. */
-    private ByteString readRanges(List<SegmentRange> ranges, RowFilter filter, SliceSource.@Nullable RowVisitor visitor)
+    /** Runs on the executor's thread. Without {@code endPosition}, replicas that merge from each other would follow each other's logs without end. */
+    private static RowPage readPage(
+            PageSource source,
+            RowFilter filter,
+            SliceSource.@Nullable RowVisitor visitor,
+            long firstSecond,
+            long endPosition)
             throws BlockReader.CorruptionException {
         var output = new RowBuffer();
-        ObjIntConsumer<byte[]> onRow =
-                visitor == null ? output::append : (rows, offset) -> Rows.visitRow(rows, offset, visitor);
-        for (SegmentRange range : ranges) {
-            blocks.readRows(range.segment(), range.startOffset(), range.endOffset(), (rows, offset) -> {
-                if (filter.matches(rows, offset)) {
-                    onRow.accept(rows, offset);
-                }
-            });
+        RowCursor.Builder nextCursor = source.readRows((rows, offset) -> {
+            if (!filter.matches(rows, offset)) {
+                return;
+            }
+            if (visitor == null) {
+                output.append(rows, offset);
+            } else {
+                Rows.visitRow(rows, offset, visitor);
+            }
+        });
+        RowPage.Builder page = RowPage.newBuilder().setRows(output.asByteString());
+        if (nextCursor != null && nextCursor.getLogPosition() < endPosition) {
+            page.setNextCursor(nextCursor
+                    .setSecond(firstSecond)
+                    .setEndLogPosition(endPosition == Long.MAX_VALUE ? 0 : endPosition));
         }
-        return output.asByteString();
+        return page.build();
     }
 }

@@ -14,7 +14,12 @@ import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.ParcelHash;
 import io.shunt.storage.row.Rows;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,6 +35,12 @@ final class ParcelRead implements HistoryReader.Read {
     /** Selects the rows of every group. */
     static final int ANY_GROUP_ID = -1;
 
+    private static final int MAX_TABLES_PER_STEP = 64;
+    private static final int MAX_BLOCKS_PER_STEP = 64;
+
+    private record FoundBlock(Segment table, Extent extent) {}
+
+    private final Deque<FoundBlock> foundBlocks = new ArrayDeque<>();
     private final int groupId;
     private final ParcelQuery query;
     private final int parcelHash;
@@ -56,18 +67,52 @@ final class ParcelRead implements HistoryReader.Read {
         if (endSegmentId < 0) {
             endSegmentId = segmentById.isEmpty() ? 0 : segmentById.lastKey();
         }
+        if (!foundBlocks.isEmpty()) {
+            return this::readFoundBlocks;
+        }
+        List<Segment> tables = new ArrayList<>();
         for (Segment segment : segmentById.tailMap(lastSegmentId, false).values()) {
-            if (lastSegmentId >= endSegmentId) {
+            boolean hasGroup = segment.groupIds.contains(groupId);
+            boolean isCandidate = hasGroup
+                    && segment.table == null
+                    && (segment.hasDecisionGaps || segment.parcels.mayContain(parcelHash));
+            if (lastSegmentId >= endSegmentId
+                    || tables.size() == MAX_TABLES_PER_STEP
+                    || (isCandidate && !tables.isEmpty())) {
                 break;
             }
             lastSegmentId = segment.id;
-            if (segment.groupIds.contains(groupId)
-                    && (segment.hasDecisionGaps || segment.parcels.mayContain(parcelHash))) {
+            if (isCandidate) {
                 int length = segment.length;
                 return blocks -> blocks.readRows(segment, 0, length, this::addRow);
             }
+            if (hasGroup && segment.table != null) {
+                tables.add(segment);
+            }
         }
-        return null;
+        return tables.isEmpty() ? null : blocks -> searchIndexes(tables, blocks);
+    }
+
+    private void searchIndexes(List<Segment> tables, BlockReader blocks) throws IOException {
+        for (Segment table : tables) {
+            for (Extent extent : blocks.findBlocks(table, parcelHash)) {
+                // The time of a scan is its position in the answer, so a frequent parcel's page needs few of its
+                // blocks.
+                boolean isSelected = extent.hasDecisions()
+                        || (query.getIncludesScans() && extent.maxNanos >= fromNanos && extent.minNanos < toNanos);
+                if (extent.groupId == groupId && isSelected) {
+                    foundBlocks.add(new FoundBlock(table, extent));
+                }
+            }
+        }
+        readFoundBlocks(blocks);
+    }
+
+    private void readFoundBlocks(BlockReader blocks) throws IOException {
+        for (int count = 0; count < MAX_BLOCKS_PER_STEP && !foundBlocks.isEmpty(); count++) {
+            FoundBlock block = foundBlocks.remove();
+            blocks.readRows(block.table(), block.extent().startOffset, block.extent().endOffset, this::addRow);
+        }
     }
 
     private void checkHash(int hash) {

@@ -41,8 +41,7 @@ public final class RetiredSegments {
                     isReading = true;
                     int length = segment.length;
                     readExecutor.submit(
-                            () -> IndexDelta.compute(
-                                    segment.id, 0, disk.read(Segment.formatFileName(segment.id), 0, length)),
+                            () -> IndexDelta.compute(segment.file, 0, disk.read(segment.fileName, 0, length)),
                             delta -> finishRead(segment, delta),
                             _ -> {
                                 isReading = false;

@@ -26,7 +26,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,7 +43,7 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     private static final Logger LOG = LoggerFactory.getLogger(ScanStore.class);
     private static final long MAINTENANCE_INTERVAL_NANOS = SECONDS.toNanos(1);
-    static final int MAX_SEGMENT_BYTES = 32 << 20;
+    static final int MAX_SEGMENT_BYTES = 2 * Compactor.TARGET_SOURCE_BYTES;
     private static final int SEGMENTS_PER_RETENTION = 16;
 
     public interface Listener {
@@ -79,7 +78,7 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     private record Directory(
             List<StoreState> stateCopies,
-            List<Integer> segmentIds,
+            List<SegmentFile> files,
             SegmentLog.@Nullable Tail tail,
             boolean acceptsLoss) {}
 
@@ -102,10 +101,11 @@ public final class ScanStore implements SegmentWriter.Owner {
     private final BackgroundExecutor readExecutor;
     private final Listener listener;
     private final SegmentDamage damage;
+    private final Compactor compactor;
     private final NavigableMap<Integer, Segment> segments = new TreeMap<>();
-    private final Deque<Integer> unloadedSegmentIds = new ArrayDeque<>();
+    private final Deque<SegmentFile> unloadedFiles = new ArrayDeque<>();
     /** The segments to delete once the state is durable. */
-    private final List<Integer> expiredSegmentIds = new ArrayList<>();
+    private final List<SegmentFile> expiredFiles = new ArrayList<>();
 
     private Phase phase = Phase.OPENING;
     private boolean isRetryingRead;
@@ -147,6 +147,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         this.mergePermits = new MergePermits(loop);
         this.feedHorizon = new FeedHorizon(loop, state, window);
         this.freeSpace = new FreeSpace(disk, readExecutor);
+        this.compactor = new Compactor(context, this, disk, writeExecutor, readExecutor);
         this.retiredSegments = new RetiredSegments(this, disk, readExecutor);
         metrics.registerGauge("storage_rows", index::getRowCount);
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
@@ -217,7 +218,7 @@ public final class ScanStore implements SegmentWriter.Owner {
                 ("cannot read file %s, and too few other replicas are known to be intact; "
                                 + "create the file scans/%s to accept the loss of its last scans")
                         .formatted(Journal.FILE_NAME, ACCEPT_LOSS_FILE_NAME);
-            case LOADING -> "loading scans: %d segments remain".formatted(unloadedSegmentIds.size());
+            case LOADING -> "loading scans: %d segments remain".formatted(unloadedFiles.size());
             case LOADED -> state.getFailure() != null ? state.getFailure() : writer.getFailure();
         };
     }
@@ -292,7 +293,7 @@ public final class ScanStore implements SegmentWriter.Owner {
     void reportReadFailure(Segment segment, Exception cause) {
         // A segment that was purged or reloaded during the read says nothing about the disk.
         if (phase == Phase.LOADED && segment.equals(segments.get(segment.id))) {
-            LOG.error("Cannot read segment {}; reloading the scan store", Segment.formatFileName(segment.id), cause);
+            LOG.error("Cannot read segment {}; reloading the scan store", segment.fileName, cause);
             damage.suspectSegment = segment;
             reload();
         }
@@ -303,6 +304,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         if (phase == Phase.LOADED) {
             phase = Phase.OPENING;
             writer.suspend();
+            compactor.abandonJob();
             open(/* mayDiscardJournal= */ false);
         }
     }
@@ -365,13 +367,19 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     private Directory readDirectory(boolean mayDiscardJournal) throws IOException {
         List<StoreState> stateCopies = stateFiles.read();
+        // This precedes the recovery of the last segment, which a table may have replaced if the later ones have
+        // expired.
+        Compactor.resolveLeftovers(disk);
         SegmentLog.Tail recoveredTail = log.recover(mayDiscardJournal);
         List<String> fileNames = disk.listFiles();
         if (recoveredTail != null) {
             disk.delete(ACCEPT_LOSS_FILE_NAME);
         }
         return new Directory(
-                stateCopies, Segment.parseIds(fileNames), recoveredTail, fileNames.contains(ACCEPT_LOSS_FILE_NAME));
+                stateCopies,
+                SegmentFile.parseNames(fileNames),
+                recoveredTail,
+                fileNames.contains(ACCEPT_LOSS_FILE_NAME));
     }
 
     /** The journal may hold the only local copy of a commit, and its error may pass, so it is kept until peers can replace it. */
@@ -399,14 +407,19 @@ public final class ScanStore implements SegmentWriter.Owner {
         }
         phase = Phase.LOADING;
         segments.clear();
-        expiredSegmentIds.clear();
+        expiredFiles.clear();
         index.removeBefore(Long.MAX_VALUE);
         state.restore(directory.stateCopies());
-        unloadedSegmentIds.addAll(directory.segmentIds().reversed());
-        state.manifest.initialize(directory.segmentIds());
+        unloadedFiles.addAll(directory.files().reversed());
+        List<Integer> segmentIds = directory.files().stream()
+                .flatMapToInt(SegmentFile::streamIds)
+                .boxed()
+                .toList();
+        state.manifest.initialize(segmentIds);
         damage.tail = tail;
         acceptsLoss = directory.acceptsLoss();
         lastSegmentId = Math.max(tail.segmentId(), state.manifest.getLastRemovedId());
+        lastSegmentId = Math.max(lastSegmentId, segmentIds.isEmpty() ? 0 : segmentIds.getLast());
         if (startPosition < 0) {
             boolean isTailPurged = state.manifest.getLastRemovedId() == lastSegmentId;
             startPosition = state.getUncheckedStartPosition() >= 0
@@ -415,8 +428,8 @@ public final class ScanStore implements SegmentWriter.Owner {
             state.setUncheckedStart(startPosition);
         }
         state.manifest
-                .findMissingIds(directory.segmentIds(), lastSegmentId)
-                .forEach(id -> damage.recordDamage(id, "is missing"));
+                .findMissingIds(segmentIds, lastSegmentId)
+                .forEach(id -> damage.recordDamage(SegmentFile.ofSegment(id), "is missing"));
         if (acceptsLoss) {
             state.watermark.reset();
             state.manifest.markUnchecked(lastSegmentId);
@@ -433,8 +446,8 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     /** Loads the newest segment first. It has the uptime to continue from, so writes wait for no other. */
     private void loadNextSegment() {
-        Integer id = unloadedSegmentIds.peekFirst();
-        if (id == null) {
+        SegmentFile file = unloadedFiles.peekFirst();
+        if (file == null) {
             // The age of an unreadable segment is unknown, and the next start may be able to read it.
             long uptimeMillis = getTimestamp().uptimeMillis();
             segments.values().stream()
@@ -447,35 +460,49 @@ public final class ScanStore implements SegmentWriter.Owner {
             });
             return;
         }
-        String fileName = Segment.formatFileName(id);
-        boolean isSuspect = id == damage.suspectSegment.id;
+        boolean isSuspect = file.lastId() == damage.suspectSegment.id;
+        boolean trustsSummary = file.isTable()
+                && !isSuspect
+                && !damage.contains(file.lastId())
+                && !state.manifest.wasDamaged(file.lastId());
         readExecutor.submit(
-                () -> IndexDelta.compute(id, 0, readSegment(id, isSuspect)),
+                () -> trustsSummary ? loadTable(file) : IndexDelta.compute(file, 0, readSegment(file, isSuspect)),
                 delta -> {
                     damage.checkIntegrity(delta.segment());
                     finishLoad(delta);
                 },
                 exception -> {
-                    LOG.error("Cannot read segment {}", fileName, exception);
-                    damage.recordUnreadable(id);
-                    finishLoad(new IndexDelta(new Segment(id), Map.of()));
+                    LOG.error("Cannot read segment {}", file.formatName(), exception);
+                    damage.recordUnreadable(file);
+                    finishLoad(IndexDelta.createEmpty(file));
                 });
     }
 
+    /** Runs on the read executor's thread. Damage to the rest of the table shows when it is read or scrubbed. */
+    private IndexDelta loadTable(SegmentFile file) throws IOException {
+        try {
+            return Table.readSummary(disk, file);
+        } catch (IOException exception) {
+            LOG.error("Cannot read the summary of table {}; reading its rows", file.formatName(), exception);
+            return IndexDelta.compute(file, 0, readSegment(file, /* isSuspect= */ true));
+        }
+    }
+
     /** Runs on the read executor's thread. */
-    private byte[] readSegment(int id, boolean isSuspect) throws IOException {
-        String fileName = Segment.formatFileName(id);
+    private byte[] readSegment(SegmentFile file, boolean isSuspect) throws IOException {
+        String fileName = file.formatName();
         return isSuspect ? disk.readUncached(fileName, MAX_SEGMENT_BYTES) : disk.read(fileName, 0, MAX_SEGMENT_BYTES);
     }
 
     /** Reloads the store if a read error has passed before peers replaced the segment's rows. */
     private void retryUnreadableSegment() {
         Integer id = damage.findUnreadableId();
-        if (id != null && !isRetryingRead) {
+        Segment segment = id == null ? null : segments.get(id);
+        if (id != null && segment != null && !isRetryingRead) {
             isRetryingRead = true;
             boolean isSuspect = id == damage.suspectSegment.id;
             readExecutor.submit(
-                    () -> readSegment(id, isSuspect).length,
+                    () -> readSegment(segment.file, isSuspect).length,
                     _ -> {
                         isRetryingRead = false;
                         if (id.equals(damage.findUnreadableId())) {
@@ -504,7 +531,7 @@ public final class ScanStore implements SegmentWriter.Owner {
                 .filter(Extent::hasDecisions)
                 .forEach(extent -> feedHorizon.recordRow(extent.maxNanos));
         listener.onStationsChanged(segment.stations);
-        unloadedSegmentIds.removeFirst();
+        unloadedFiles.removeFirst();
         loadNextSegment();
     }
 
@@ -515,6 +542,9 @@ public final class ScanStore implements SegmentWriter.Owner {
             expireSegments();
             retiredSegments.deleteSegments(/* afterId= */ 0);
             retryUnreadableSegment();
+            if (damage.findFileName() == null && writer.getFailure() == null) {
+                compactor.startJob();
+            }
         }
     }
 
@@ -531,29 +561,35 @@ public final class ScanStore implements SegmentWriter.Owner {
         index.removeBefore(state.getWatermarkSecond());
     }
 
-    /** Deletes the file once the state is durable. Returns false if the segment is damaged, or is being written. */
+    /** Deletes the file once the state is durable. Returns false if the segment is damaged, or is being written or compacted. */
     boolean tryRemoveSegment(Segment segment) {
-        if (damage.contains(segment.id) || !writer.closeSegment(segment.id)) {
+        if (damage.contains(segment.id) || compactor.isUsing(segment) || !writer.closeSegment(segment.id)) {
             return false;
         }
-        state.manifest.markRemoved(segment.id);
+        segment.file.streamIds().forEach(state.manifest::markRemoved);
         state.markDirty();
-        expiredSegmentIds.add(segment.id);
+        expiredFiles.add(segment.file);
         segments.remove(segment.id);
         listener.onStationsChanged(segment.stations);
         return true;
     }
 
-    private void deleteExpiredSegments() {
-        expiredSegmentIds.forEach(this::deleteSegment);
-        expiredSegmentIds.clear();
+    /** The index does not change, because {@code table} has the same rows. */
+    void replaceSegments(List<Segment> sources, Segment table) {
+        sources.forEach(source -> segments.remove(source.id));
+        segments.put(table.id, table);
     }
 
-    private void deleteSegment(int id) {
-        String fileName = Segment.formatFileName(id);
+    private void deleteExpiredSegments() {
+        expiredFiles.forEach(this::deleteFile);
+        expiredFiles.clear();
+    }
+
+    void deleteFile(SegmentFile file) {
+        String fileName = file.formatName();
         writeExecutor.submit(
                 () -> {
-                    log.deleteSegment(id);
+                    log.deleteFile(file);
                     return fileName;
                 },
                 _ -> LOG.debug("Purged segment {}", fileName),

@@ -45,7 +45,7 @@ public final class Scrubber {
         int length = segment.length;
         ByteRanges expectedRanges = segment.listIntactRanges();
         executor.submit(
-                () -> length == 0 ? 0 : verifySegment(segment.id, length, expectedRanges),
+                () -> length == 0 ? 0 : verifySegment(segment.file, length, expectedRanges),
                 verifiedBytes -> {
                     byteCounter.add(verifiedBytes);
                     scheduleNextSegment();
@@ -57,9 +57,9 @@ public final class Scrubber {
     }
 
     /** Runs on the executor's thread. */
-    private int verifySegment(int id, int length, ByteRanges expectedRanges) throws IOException {
-        byte[] data = disk.readUncached(Segment.formatFileName(id), length);
-        Segment segment = IndexDelta.compute(id, 0, data).segment();
+    private int verifySegment(SegmentFile file, int length, ByteRanges expectedRanges) throws IOException {
+        byte[] data = disk.readUncached(file.formatName(), length);
+        Segment segment = IndexDelta.verifyBlocks(file, data);
         if (!segment.isIntactIn(expectedRanges)) {
             throw new IOException("intact_ranges=%s, expected %s"
                     .formatted(segment.listIntactRanges().getOffsetsList(), expectedRanges.getOffsetsList()));

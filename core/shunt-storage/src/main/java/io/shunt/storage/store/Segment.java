@@ -11,12 +11,20 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** One append-only file of {@link Blocks}. A log position is a segment id in the high 32 bits and an offset. */
+/** One file of {@link Blocks}, which is appended to or is a {@link Table}. A log position is a segment id in the high 32 bits and an offset. */
 public final class Segment {
     private static final Pattern FILE_NAME = Pattern.compile("0\\d{9}\\.segment");
 
+    final SegmentFile file;
+    final String fileName;
+    /** Of a table, that of the last segment that it replaces. */
     final int id;
+    /** Present if the extents and parcels are in the file instead of here. A table that may be damaged is loaded without it. */
+    @Nullable
+    Table table;
+
     /** The end of the last intact block. */
     int length;
     /** The end offset of each damaged range that precedes an intact block, by its start offset. Set only by loading. */
@@ -45,7 +53,13 @@ public final class Segment {
     public long newestRowUptimeMillis;
 
     Segment(int id) {
-        this.id = id;
+        this(SegmentFile.ofSegment(id));
+    }
+
+    Segment(SegmentFile file) {
+        this.file = file;
+        this.fileName = file.formatName();
+        this.id = file.lastId();
     }
 
     /** Adds the metadata of blocks that were appended to this segment. */
@@ -73,6 +87,17 @@ public final class Segment {
 
     List<Extent> findExtents(RowFilter filter) {
         return filter.overlapsSeconds(minEpochSecond, maxEpochSecond) ? extents.findExtents(filter) : List.of();
+    }
+
+    /** Returns whether this is a table whose directory may list rows of {@code filter}. */
+    boolean isTableWithRows(RowFilter filter) {
+        return table != null
+                && groupIds.contains(filter.groupId)
+                && filter.overlapsSeconds(minEpochSecond, maxEpochSecond)
+                && (filter.includesDecisions
+                        || stations.stream()
+                                .anyMatch(station -> station.groupId() == filter.groupId
+                                        && filter.overlapsStations(1 << station.stationIndex())));
     }
 
     boolean lacksCommittedBlocks() {

@@ -2,7 +2,10 @@ package io.shunt.storage.store;
 
 import io.shunt.protocol.metrics.Metrics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,8 @@ final class SegmentDamage {
     private final DurableState state;
     private final LongAdder corruptionCounter;
     private final LongAdder tornCommitCounter;
-    private final NavigableSet<Integer> damagedIds = new TreeSet<>();
+    private final NavigableMap<Integer, SegmentFile> damagedFileById = new TreeMap<>();
+    private final Set<Integer> damagedIds = damagedFileById.keySet();
     /** Those of {@link #damagedIds} against which there is only a read error. */
     private final NavigableSet<Integer> unreadableIds = new TreeSet<>();
 
@@ -37,7 +41,9 @@ final class SegmentDamage {
 
     @Nullable
     String findFileName() {
-        return damagedIds.isEmpty() ? null : Segment.formatFileName(damagedIds.first());
+        return damagedFileById.isEmpty()
+                ? null
+                : damagedFileById.firstEntry().getValue().formatName();
     }
 
     @Nullable
@@ -58,11 +64,11 @@ final class SegmentDamage {
             segment.committedLength = Math.max(segment.committedLength, tail.committedLength());
         }
         if (segment.lacksCommittedBlocks()
-                || (!isTail && !segment.sealed && state.manifest.requiresSeal(segment.id))
+                || (!isTail && !segment.sealed && (segment.file.isTable() || state.manifest.requiresSeal(segment.id)))
                 || (segment.id == suspectSegment.id && segment.intactBytes < suspectSegment.intactBytes)) {
             if (!state.manifest.isRepaired(segment)) {
                 recordDamage(
-                        segment.id, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
+                        segment.file, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
             }
         } else if (isTail && (segment.hasTrailingGarbage || !segment.gaps.isEmpty())) {
             LOG.warn(
@@ -73,16 +79,17 @@ final class SegmentDamage {
         }
     }
 
-    void recordUnreadable(int segmentId) {
+    void recordUnreadable(SegmentFile file) {
+        int segmentId = file.lastId();
         if (!contains(segmentId) && !state.manifest.isRepaired(new Segment(segmentId))) {
             unreadableIds.add(segmentId);
-            recordDamage(segmentId, "is unreadable");
+            recordDamage(file, "is unreadable");
         }
     }
 
-    void recordDamage(int segmentId, String description) {
-        if (damagedIds.add(segmentId)) {
-            LOG.error("Segment {} {}", Segment.formatFileName(segmentId), description);
+    void recordDamage(SegmentFile file, String description) {
+        if (damagedFileById.put(file.lastId(), file) == null) {
+            LOG.error("Segment {} {}", file.formatName(), description);
             corruptionCounter.increment();
         }
     }

@@ -122,15 +122,15 @@ final class SegmentLog {
         needsReplay = false;
         nextOffset = offset + blocks.length;
         committedLength = nextOffset;
-        return IndexDelta.compute(id, offset, blocks);
+        return IndexDelta.compute(SegmentFile.ofSegment(id), offset, blocks);
     }
 
-    void deleteSegment(int id) throws IOException {
-        if (id == segmentId) {
+    void deleteFile(SegmentFile file) throws IOException {
+        if (!file.isTable() && file.lastId() == segmentId) {
             journal.delete();
             segmentId = 0;
         }
-        overlayDisk.delete(Segment.formatFileName(id));
+        overlayDisk.delete(file.formatName());
     }
 
     private void sealSegment() throws IOException {

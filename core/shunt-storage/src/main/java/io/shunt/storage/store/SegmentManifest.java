@@ -84,6 +84,11 @@ final class SegmentManifest {
                                 intactRangesByRepairedId.getOrDefault(segment.id, ByteRanges.getDefaultInstance())));
     }
 
+    /** Returns whether the segment is known to lack rows, although peers have replaced them. */
+    boolean wasDamaged(int id) {
+        return removedIds.get(id) || intactBytesByRepairedId.containsKey(id);
+    }
+
     void markRepaired(Segment segment) {
         intactBytesByRepairedId.put(segment.id, segment.intactBytes);
         intactRangesByRepairedId.put(segment.id, segment.listIntactRanges());
