@@ -147,6 +147,18 @@ final class CoordinatorLink {
         return heardAtNanos;
     }
 
+    /**
+     * Returns whether a small screen that is late here may be hedged now. If this coordinator is responsive, the cause is
+     * probably as present elsewhere, where copies would add to it. So one screen at a time tries, until a copy wins.
+     */
+    boolean allowsHedge() {
+        return getPenalty() != Penalty.NONE
+                || lostRaceCount > 0
+                || attempts.stream()
+                        .noneMatch(attempt -> attempt.getCall().isSmallScreen()
+                                && attempt.getCall().countRunningAttempts() > 1);
+    }
+
     void recordAnswer() {
         lostRaceCount = 0;
     }

@@ -418,7 +418,9 @@ abstract class RoutedCall<T> extends Call<T> {
                 return;
             }
             markSilentLinks();
-            if (!tryHedge()) {
+            if (isSmallScreen() && countRunningAttempts() == 1 && !link.allowsHedge()) {
+                awaitHedge(nanoTime() + MAX_JITTER_NANOS / 2, /* canPostpone= */ true);
+            } else if (!tryHedge()) {
                 scheduleHedge();
             }
         });

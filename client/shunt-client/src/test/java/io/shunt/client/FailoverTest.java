@@ -157,6 +157,17 @@ class FailoverTest {
     }
 
     @Test
+    void hedgesFewScreensWhileAllCoordinatorsAreResponsiveAndEquallyLate() {
+        cluster.runScreens(600, index -> index % 6);
+        cluster.setHandler(exchange -> exchange.answerAfter(110));
+
+        var futures = cluster.runScreens(100, _ -> 0);
+
+        assertThat(futures).noneMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(cluster.countAttempts("hedge")).isBetween(1L, 10L);
+    }
+
+    @Test
     void leavesDrainingCoordinatorThatIsNeverSilent() {
         cluster.setHandler(exchange -> exchange.answerAfter(6));
         cluster.get(0).acceptingQueries = false;

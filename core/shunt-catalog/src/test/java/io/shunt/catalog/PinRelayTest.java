@@ -87,11 +87,14 @@ class PinRelayTest {
         cluster.clientById.keySet().stream()
                 .filter(id -> !id.matches("coordinator-(0|8|64)"))
                 .forEach(id -> cluster.nodeById.get(id).powerOff());
-        cluster.getLoop("coordinator-8").pause();
-        cluster.scheduler.schedule(MILLISECONDS.toNanos(13), cluster.getLoop("coordinator-8")::resume);
-        cluster.pin(LEAF_ID);
 
-        assertThat(pinRepeatedly()).isLessThan(Duration.ofMillis(12));
+        for (int index = 0; index < 5; index++) {
+            cluster.getLoop("coordinator-8").pause();
+            cluster.scheduler.schedule(MILLISECONDS.toNanos(13), cluster.getLoop("coordinator-8")::resume);
+            cluster.pin(LEAF_ID);
+
+            assertThat(cluster.measure(() -> cluster.pin(LEAF_ID))).isLessThan(Duration.ofMillis(10));
+        }
     }
 
     @Test

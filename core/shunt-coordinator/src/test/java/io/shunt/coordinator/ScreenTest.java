@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
+import io.shunt.protocol.wire.ScreenQuery;
 import io.shunt.protocol.wire.StoreOutcome;
 import io.shunt.protocol.wire.StoreRequest;
 import java.time.Duration;
@@ -207,6 +208,22 @@ class ScreenTest {
 
         assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
         assertThat(cluster.writtenScans).isEmpty();
+    }
+
+    @Test
+    void showsThatItIsAliveButReportsNoProgressWhileAPinIsLate() {
+        cluster.await(cluster.screen(createScans(1), 300));
+        cluster.clientMessages.clear();
+        cluster.catalogAvailable = false;
+
+        cluster.submit(
+                Request.newBuilder().setScreen(ScreenQuery.getDefaultInstance()).setProgressIntervalMicros(15_000),
+                300);
+        cluster.scheduler.runFor(Duration.ofMillis(40));
+
+        assertThat(cluster.clientMessages)
+                .hasSize(2)
+                .allMatch(message -> message.hasStatus() && !message.hasProgress());
     }
 
     @Test

@@ -15,6 +15,9 @@ public final class CoordinatorRouting {
     /** Above this load, a loop's work is better off on one with spare capacity. */
     public static final double STALLING_LOAD = 1.5;
 
+    /** A loop reports at least this load while it sheds queries. Below it, it takes over the parts of a failed loop. */
+    public static final double OVERLOAD = 1;
+
     /** Above this load, the balancer moves groups off a loop. */
     public static final double BUSY_LOAD = 0.65;
 

@@ -391,7 +391,9 @@ public final class QueryEngine implements Component {
             loadMeter.setExternalLoad(Math.max(pinLoad, 2 * unusableShare * unusableShare));
             Member member = getTopology().findMember(context.nodeId());
             status = CoordinatorStatus.newBuilder()
-                    .setLoad((float) Math.max(loadMeter.getLoad(nowNanos), overload.isShedding(nowNanos) ? 1 : 0))
+                    .setLoad((float) Math.max(
+                            loadMeter.getLoad(nowNanos),
+                            overload.isShedding(nowNanos) ? CoordinatorRouting.OVERLOAD : 0))
                     .setPeerLoad(assignments.getPeerLoad())
                     .setDraining(draining
                             || !hasPinned()

@@ -52,6 +52,7 @@ public abstract class QueryExecution implements EndedQuery {
     private long pinnedNanos = RequestTimeline.NOT_REACHED;
     private long finishedNanos = RequestTimeline.NOT_REACHED;
     private long progressSentNanos;
+    private long statusSentNanos;
     private long endNanos = -1;
     private @Nullable ResultSender sender;
     private @Nullable Failure failure;
@@ -199,8 +200,15 @@ public abstract class QueryExecution implements EndedQuery {
             return;
         }
         long intervalNanos = MICROSECONDS.toNanos(request.message().getProgressIntervalMicros());
-        if (intervalNanos > 0 && nowNanos - progressSentNanos >= intervalNanos && isPinned() && isHealthy) {
-            sendProgress(nowNanos);
+        if (intervalNanos > 0 && nowNanos - progressSentNanos >= intervalNanos && isHealthy) {
+            if (isPinned()) {
+                sendProgress(nowNanos);
+            } else if (!isSweep() && nowNanos - statusSentNanos >= intervalNanos) {
+                // A late pin is no progress, but may be as late elsewhere. Silence would make the client repeat all its
+                // screens.
+                statusSentNanos = nowNanos;
+                request.send(ClientMessage.newBuilder());
+            }
         }
         runTick(nowNanos);
     }

@@ -180,8 +180,7 @@ final class ExchangeSource {
     }
 
     private static boolean hasSpareCapacity(NodeModel node) {
-        return node.isUsable()
-                && CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
+        return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.OVERLOAD;
     }
 
     private long countRunningTasks() {

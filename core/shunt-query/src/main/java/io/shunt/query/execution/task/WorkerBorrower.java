@@ -25,6 +25,7 @@ public final class WorkerBorrower {
     private final HealthMonitor health;
     private final Map<NodeModel, Long> probedAtNanosByCandidate = new LinkedHashMap<>();
     private int nextIndex;
+    private long probeIntervalNanos;
     private long nextProbeNanos;
     private long neededUntilNanos;
     private long growingUntilNanos;
@@ -42,8 +43,12 @@ public final class WorkerBorrower {
         if (hasBacklog) {
             boolean isNewBacklog = nowNanos >= neededUntilNanos;
             neededUntilNanos = nowNanos + 4 * config.memoryNanos;
-            if (borrowedCount > 0 || nowNanos >= nextProbeNanos) {
-                nextProbeNanos = nowNanos + 2 * config.maxBatchNanos;
+            if (isNewBacklog || borrowedCount > 0 || nowNanos >= nextProbeNanos) {
+                // In a full fleet, probes find nothing and take the workers' time.
+                probeIntervalNanos = isNewBacklog || borrowedCount > 0
+                        ? 2 * config.maxBatchNanos
+                        : Math.min(2 * probeIntervalNanos, config.memoryNanos);
+                nextProbeNanos = nowNanos + probeIntervalNanos;
                 probeCandidates(Math.clamp(2L * borrowedCount, 2, MAX_PROBE_COUNT), nowNanos);
             }
             if ((isNewBacklog || borrowedCount > 0) && !probedAtNanosByCandidate.isEmpty()) {
