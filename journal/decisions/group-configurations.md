@@ -65,7 +65,7 @@ A restore of a backup from before two repairs, and a run that adopted zones, dec
 | Superseding a change because one joining member had died dropped the leaving sources, and could leave no spare one | The change completes without that member once W have copied, and an ordinary change replaces it |
 | **Spin rejected the first form of that.** The member then served without the rows, which the new quorums allow, but a sweep from before the completion could read it and a member that had not copied yet | Such a member recovers first, and so does one that has skipped a configuration (`NO_LATE_MERGE`) |
 | With N = 3, each member registered with both peers in each epoch, so one dead member stopped the writes of a change | The first incarnation in an epoch invalidates no acknowledgement, and needs only one peer that every later start asks |
-| A loss that ended by expiry let peers trust the replica up to 15 s before it raised its watermark | Both happen in one step. Found by reading, and without a test of its own |
+| A loss that ended by expiry let peers trust the replica up to 15 s before it raised its watermark | Both happen in one step |
 | A destination with a premature watermark could never finish its copy | It reports no spare space. Sources with one still delay a copy until the retention has passed it |
 
 ## Limits

@@ -421,6 +421,19 @@ class LostDisksTest {
         assertThat(List.of(0, 1)).allMatch(index -> cluster.readKeys(index).equals(expectedKeys));
     }
 
+    /** A longer retention would otherwise bring back the range of the lost scans. */
+    @Test
+    void raisesTheWatermarkBeforeItAnswersAgainAfterTheLostScansHaveExpired() {
+        detectTwoRollbacksWhileTheThirdNodeIsDown();
+        cluster.runFor(TestCluster.RETENTION.plusMinutes(14));
+
+        cluster.scheduler.runUntil(cluster.get(0)::isReady, Duration.ofMinutes(2));
+
+        assertThat(cluster.get(0).getMetric("storage_watermark_seconds"))
+                .isGreaterThanOrEqualTo(
+                        cluster.getTime().minus(TestCluster.RETENTION).getEpochSecond() - 1);
+    }
+
     @Test
     void refusesReadsOfTwoRolledBackDisksOnlyUntilTheThirdReturnsIntact() {
         detectTwoRollbacksWhileTheThirdNodeIsDown();
