@@ -45,6 +45,15 @@ public final class Activator {
     /** The longest wait for further holders, after those that the load itself needs. */
     private static final int MAX_GRACE_TICK_COUNT = 15;
 
+    /**
+     * Sweeps join their cached rows again after a large change, which can double the load. The holders then need that
+     * capacity too, for at most this many ticks after they have the capacity for the present load.
+     */
+    private static final int MAX_REJOIN_GRACE_TICK_COUNT = 50;
+
+    /** A change is large if it has over this many rules, and over a hundredth of the catalog. */
+    private static final int MAX_SMALL_RULE_COUNT = 100;
+
     /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
@@ -80,11 +89,16 @@ public final class Activator {
         final long startTick;
         final long startNanos;
         final long deadlineNanos;
+        final boolean isLarge;
 
         /** Until then, the holders must have almost all the capacity. */
         long graceEndTick;
 
-        PendingVersion(long startTick, long startNanos, long deadlineNanos) {
+        /** Until then, the holders must have the capacity for twice the load. */
+        long rejoinGraceEndTick;
+
+        PendingVersion(long startTick, long startNanos, long deadlineNanos, boolean isLarge) {
+            this.isLarge = isLarge;
             this.startTick = startTick;
             this.startNanos = startNanos;
             this.deadlineNanos = deadlineNanos;
@@ -93,6 +107,7 @@ public final class Activator {
         /** The longer the necessary holders took, the longer the others take to follow. */
         void restartGrace(long advancedAtTick) {
             graceEndTick = advancedAtTick + Math.clamp((advancedAtTick - startTick) / 4, 0, MAX_GRACE_TICK_COUNT);
+            rejoinGraceEndTick = advancedAtTick + MAX_REJOIN_GRACE_TICK_COUNT;
         }
     }
 
@@ -171,7 +186,7 @@ public final class Activator {
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             pendingByVersion.computeIfAbsent(
                     stored.getInfo().getVersion(),
-                    _ -> new PendingVersion(tickCount, now, computeDeadlineNanos(stored, now)));
+                    _ -> new PendingVersion(tickCount, now, computeDeadlineNanos(stored, now), isLarge(stored.getInfo())));
         }
         announce(state, now);
         pendingByVersion.descendingMap().forEach((version, pending) -> {
@@ -189,6 +204,12 @@ public final class Activator {
                 update();
             });
         }
+    }
+
+    private static boolean isLarge(VersionInfo info) {
+        return info.getMatchingVersion() != 0
+                || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount()
+                        > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
     }
 
     /** Activating a version also activates those before it, which workers index first, so their timeouts must pass too. */
@@ -285,8 +306,11 @@ public final class Activator {
             pending.restartGrace(advancedAtTick);
         }
         double spareShare = tickCount < pending.graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
+        boolean expectsRejoins = tickCount < pending.rejoinGraceEndTick
+                && pendingByVersion.headMap(version, true).values().stream().anyMatch(earlier -> earlier.isLarge);
+        double spareCores = Math.max(spareShare * (totalCores - busyCores), expectsRejoins ? busyCores : 0);
         double requiredCores =
-                Math.min(busyCores + spareShare * (totalCores - busyCores), (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
+                Math.min(busyCores + spareCores, (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
         return holderCores > requiredCores
                 || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);
     }

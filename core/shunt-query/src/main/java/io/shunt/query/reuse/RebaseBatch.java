@@ -98,7 +98,9 @@ final class RebaseBatch<R> {
                     target.onDemandScorers(),
                     verdict.snapshot().ruleVersion(),
                     target.ruleVersion());
-            results.add(match == null ? new RowResult(scores, null) : RowResult.create(scores, target, match));
+            // A truncated list of shadow rules would stay so in the cache, even once few of them are left.
+            boolean needsJoin = match == null || match.match().isShadowTruncated();
+            results.add(needsJoin ? new RowResult(scores, null) : RowResult.create(scores, target, requireNonNull(match)));
         }
         reuse.deltas.service.burnJoinCost(costFactorSum * delta.getCatalogShare());
         return results;
