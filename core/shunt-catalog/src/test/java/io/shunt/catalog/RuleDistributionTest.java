@@ -160,6 +160,19 @@ class RuleDistributionTest {
         assertThat(cluster.measure(() -> cluster.await(response))).isLessThan(Duration.ofMillis(350));
     }
 
+    /** Of 10 workers at a utilization of 0.4, 7 can carry the load, but not twice that. */
+    @ParameterizedTest
+    @CsvSource({"100, 0, 400", "101, 950, 1400"})
+    void largeChangeWaitsOneSecondForTheCapacityOfItsRejoins(int ruleCount, long minMillis, long maxMillis) {
+        cluster.upsert("first");
+        setWorkerLoads(0.4f, 0, 1);
+        cluster.network.drop(withholdFrom(3));
+
+        assertThat(cluster.measure(() -> cluster.change(createRules("rule", ruleCount), List.of()))
+                        .toMillis())
+                .isBetween(minMillis, maxMillis);
+    }
+
     @Test
     void slowdownByTheBuildItselfDoesNotDelayActivation() {
         cluster.workerById.forEach((_, worker) -> worker.setLoadSource(() -> WorkerLoad.newBuilder()

@@ -144,6 +144,28 @@ class ReuseTest {
         assertThat(cluster.deltaReadCount).isEqualTo(1);
     }
 
+    /** The second call of each sweep has a newer pin, and the delta is too large for a rebase. */
+    @Test
+    void runningSweepsJoinEachRowOnceMoreAfterALargeChange() {
+        cluster.ruleCount = 1;
+        screenAll();
+        List.of(7L, 8L, 9L).forEach(queryId -> cluster.await(callSweep(queryId)));
+        cluster.activeVersion = 2;
+
+        List<Long> requestIds = List.of(callSweep(7), callSweep(8), callSweep(9));
+
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), SCANS, 2));
+        assertThat(joinedRowCount).isEqualTo(SCANS.size());
+    }
+
+    private long callSweep(long queryId) {
+        return cluster.submit(
+                Request.newBuilder()
+                        .setProgressIntervalMicros(500_000)
+                        .setSweep(TestCluster.createSweep().setQueryId(queryId).addPartCoordinators("coordinator-0")),
+                20_000);
+    }
+
     @Test
     void rebasePaysItsShareOfTheJoinCost() {
         screenAll();

@@ -243,10 +243,7 @@ public final class NodeAssembly implements Component {
         double cores = getCores(member);
         Processor processor = faults.decorateProcessor(resources.createProcessor(cores), cores, context);
         ScorerVersions scorers = createScorerVersions(processor, cores);
-        var settings = new WorkerSettings(
-                faults.decorateScorerSource(scorers, scorers.describeScorers().getConfiguredDigest()),
-                Math.round(config.joinCostUs() * 1_000),
-                cores);
+        var settings = new WorkerSettings(scorers, Math.round(config.joinCostUs() * 1_000), cores);
         Worker worker = add(new Worker(context, settings, processor, scans, rules));
         drainAction = worker::drain;
         if (rules != null) {
@@ -265,7 +262,8 @@ public final class NodeAssembly implements Component {
                 archive.addVersion(
                         clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
                 version -> loadScorers(version, processor, cores),
-                resources.createExecutor("scorer-load")));
+                resources.createExecutor("scorer-load"),
+                faults::isScorerAlias));
         if (versions.hasConfiguredScorers()) {
             add(new ScorerRegistration(context, versions.describeScorers()));
         }

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,7 @@ final class ScorerVersions implements Component, ScorerSource {
     private final @Nullable LoadedScorers configuredScorers;
     private final Loader loader;
     private final BackgroundExecutor background;
+    private final LongPredicate isAlias;
     private final Map<Long, LoadedScorers> scorersByDigest = new LinkedHashMap<>();
     private @Nullable Long activeDigest;
     private boolean isAdoptionPending;
@@ -80,8 +82,10 @@ final class ScorerVersions implements Component, ScorerSource {
             ScorerArchive archive,
             ScorerArchive.Version configuredVersion,
             Loader loader,
-            BackgroundExecutor background)
+            BackgroundExecutor background,
+            LongPredicate isAlias)
             throws IOException {
+        this.isAlias = isAlias;
         this.context = context;
         this.loop = context.loop();
         this.archive = archive;
@@ -133,8 +137,13 @@ final class ScorerVersions implements Component, ScorerSource {
 
     @Override
     public @Nullable List<LoadedScorer> findScorers(long scorerDigest) {
-        LoadedScorers loaded = scorersByDigest.get(scorerDigest);
+        LoadedScorers loaded = scorersByDigest.get(resolveAlias(scorerDigest));
         return loaded == null ? null : loaded.scorers();
+    }
+
+    /** Benchmarks and the warm-up activate the configured scorers under further digests. */
+    private long resolveAlias(long digest) {
+        return isAlias.test(digest) ? configuredVersion.digest() : digest;
     }
 
     boolean hasConfiguredScorers() {
@@ -173,7 +182,7 @@ final class ScorerVersions implements Component, ScorerSource {
 
     @Override
     public void onTopology(Topology topology) {
-        long digest = topology.getState().getScorerDigest();
+        long digest = resolveAlias(topology.getState().getScorerDigest());
         workers = topology.getWorkers();
         isAdoptionPending = ScorerRegistration.isPending(describeScorers(), topology.getState());
         if (topology.getEpoch() == 0 || isAdoptionPending || Objects.equals(activeDigest, digest)) {

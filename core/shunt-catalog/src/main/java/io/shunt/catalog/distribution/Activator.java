@@ -186,7 +186,8 @@ public final class Activator {
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
             pendingByVersion.computeIfAbsent(
                     stored.getInfo().getVersion(),
-                    _ -> new PendingVersion(tickCount, now, computeDeadlineNanos(stored, now), isLarge(stored.getInfo())));
+                    _ -> new PendingVersion(
+                            tickCount, now, computeDeadlineNanos(stored, now), isLarge(stored.getInfo())));
         }
         announce(state, now);
         pendingByVersion.descendingMap().forEach((version, pending) -> {
@@ -207,7 +208,7 @@ public final class Activator {
     }
 
     private static boolean isLarge(VersionInfo info) {
-        return info.getMatchingVersion() != 0
+        return (info.getVersion() > 1 && info.getMatchingVersion() != 0)
                 || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount()
                         > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
     }
@@ -309,8 +310,7 @@ public final class Activator {
         boolean expectsRejoins = tickCount < pending.rejoinGraceEndTick
                 && pendingByVersion.headMap(version, true).values().stream().anyMatch(earlier -> earlier.isLarge);
         double spareCores = Math.max(spareShare * (totalCores - busyCores), expectsRejoins ? busyCores : 0);
-        double requiredCores =
-                Math.min(busyCores + spareCores, (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
+        double requiredCores = Math.min(busyCores + spareCores, (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
         return holderCores > requiredCores
                 || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);
     }

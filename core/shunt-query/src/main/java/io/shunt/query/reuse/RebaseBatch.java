@@ -100,7 +100,8 @@ final class RebaseBatch<R> {
                     target.ruleVersion());
             // A truncated list of shadow rules would stay so in the cache, even once few of them are left.
             boolean needsJoin = match == null || match.match().isShadowTruncated();
-            results.add(needsJoin ? new RowResult(scores, null) : RowResult.create(scores, target, requireNonNull(match)));
+            results.add(
+                    needsJoin ? new RowResult(scores, null) : RowResult.create(scores, target, requireNonNull(match)));
         }
         reuse.deltas.service.burnJoinCost(costFactorSum * delta.getCatalogShare());
         return results;

@@ -83,6 +83,40 @@ public final class ReuseSession<R> {
         reuse.recordLookup(result != null || isOwnedByOther, needsJoin);
     }
 
+    /**
+     * Offers the queued rows of a pipeline that has discarded its verdicts for a newer version. All running sweeps do that
+     * at the same time, and most of their rows are the same.
+     */
+    public void offerRowsAgain(List<R> queuedRows) {
+        cachedCount = 0;
+        rebasedCount = 0;
+        sharedCount = 0;
+        if (!looksUpRows()) {
+            return;
+        }
+        List<R> rows = queuedRows.stream().filter(row -> !ownsRow(row)).toList();
+        rows.forEach(pipeline::parkRow);
+        // A hit could finish the pipeline, which the caller does not expect.
+        reuse.loop.execute(() -> pipeline.runStep(() -> {
+            for (R row : rows) {
+                RowKey key = pipeline.getKey(row);
+                resolveParkedRow(key, row, reuse.cache.findResult(key, pipeline.getSnapshot()), ReuseOutcome.CACHED);
+            }
+        }));
+    }
+
+    private boolean ownsRow(R row) {
+        RowClaim claim = reuse.claimByKey.get(pipeline.getKey(row));
+        return claim != null && equals(claim.owner.session());
+    }
+
+    /** Does nothing if one of the row's own attempts has taken it out of the parked state meanwhile. */
+    private void resolveParkedRow(RowKey key, R row, @Nullable RowResult result, ReuseOutcome outcome) {
+        if (pipeline.isParked(row) && !finishIfCurrent(row, result, outcome)) {
+            var _ = placeRow(key, row, result);
+        }
+    }
+
     private boolean finishIfCurrent(R row, @Nullable RowResult result, ReuseOutcome outcome) {
         if (result == null
                 || result.verdict() == null
@@ -198,11 +232,7 @@ public final class ReuseSession<R> {
 
     /** {@code result} is null if the owner ended before it had scores. */
     void onClaimClosed(R row, @Nullable RowResult result) {
-        pipeline.runStep(() -> {
-            if (pipeline.isParked(row) && !finishIfCurrent(row, result, ReuseOutcome.SHARED)) {
-                var _ = placeRow(pipeline.getKey(row), row, result);
-            }
-        });
+        pipeline.runStep(() -> resolveParkedRow(pipeline.getKey(row), row, result, ReuseOutcome.SHARED));
     }
 
     private boolean addToRebase(R row, RowResult result, VersionedMatch verdict) {
@@ -226,9 +256,7 @@ public final class ReuseSession<R> {
         if (result.verdict() != null) {
             reuse.cache.putResult(key, snapshot, result);
         }
-        if (pipeline.isParked(row) && !finishIfCurrent(row, result, ReuseOutcome.REBASED)) {
-            var _ = placeRow(key, row, result);
-        }
+        resolveParkedRow(key, row, result, ReuseOutcome.REBASED);
     }
 
     /** Publishes the verdict that a worker has computed under {@code snapshot} from the row's scores. */
@@ -295,13 +323,6 @@ public final class ReuseSession<R> {
             case JOINED -> {}
         }
         reuse.recordOutcome(outcome);
-    }
-
-    /** Notes that the pipeline joins its finished rows again. */
-    public void discardVerdicts() {
-        cachedCount = 0;
-        rebasedCount = 0;
-        sharedCount = 0;
     }
 
     public QueryTrace.Reuse describeReuse() {

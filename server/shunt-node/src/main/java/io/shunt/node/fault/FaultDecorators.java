@@ -6,7 +6,6 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.worker.ThrottledProcessor;
-import io.shunt.worker.scoring.ScorerSource;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -62,9 +61,8 @@ public interface FaultDecorators {
             }
 
             @Override
-            public ScorerSource decorateScorerSource(ScorerSource source, long configuredDigest) {
-                return digest -> source.findScorers(
-                        digest >= 1 && digest <= MAX_INJECTED_SCORER_DIGEST ? configuredDigest : digest);
+            public boolean isScorerAlias(long digest) {
+                return FaultDecorators.isInjectedDigest(digest);
             }
 
             @Override
@@ -72,6 +70,10 @@ public interface FaultDecorators {
                 return new DelayedRuleSubscription(subscription, context, settings);
             }
         };
+    }
+
+    static boolean isInjectedDigest(long digest) {
+        return digest >= 1 && digest <= MAX_INJECTED_SCORER_DIGEST;
     }
 
     default EventLoop decorateLoop(EventLoop loop) {
@@ -91,8 +93,9 @@ public interface FaultDecorators {
         return scorer;
     }
 
-    default ScorerSource decorateScorerSource(ScorerSource source, long configuredDigest) {
-        return source;
+    /** Returns whether {@code digest} stands for the worker's configured scorers. */
+    default boolean isScorerAlias(long digest) {
+        return false;
     }
 
     default Component decorateRuleSubscription(Component subscription, NodeContext context) {

@@ -10,7 +10,10 @@ import io.shunt.api.SweepRequest;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.node.config.ClusterConfig;
+import io.shunt.node.fault.FaultDecorators;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.rules.ScanFilter;
@@ -42,6 +45,7 @@ final class WarmUp {
     private static final int SCREENS_PER_ROUND = 6;
     private static final int SWEEPS_PER_ROUND = 3;
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
+    private static final int ROUNDS_PER_COLD_CACHE = 10;
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
 
     private final RandomGenerator random = new SplittableRandom(1);
@@ -102,7 +106,27 @@ final class WarmUp {
                 changeRules(RULES_PER_CHANGE);
                 forceReplans();
             }
+            if (round % ROUNDS_PER_COLD_CACHE == 0) {
+                invalidateResults(round / ROUNDS_PER_COLD_CACHE);
+            }
         }
+    }
+
+    /**
+     * Activates scorers or changes a rule while queries run, so that they restart, rebase and share their rows. On a real
+     * cluster, that code first runs when the load has just doubled.
+     */
+    private void invalidateResults(int changeIndex) {
+        CatalogRequest activation = CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder()
+                        .setDigest(changeIndex % FaultDecorators.MAX_INJECTED_SCORER_DIGEST + 1)
+                        .addNames(Conditions.DEFAULT_SCORER))
+                .build();
+        CompletableFuture<?> change = changeIndex % 2 == 0
+                ? WireClient.of(client).callCatalog(activation, TIMEOUT)
+                : client.changeRules(RuleChange.of(List.of(createRule(changeIndex)), List.of()), TIMEOUT);
+        runRound(TIMEOUT);
+        var _ = change.join();
     }
 
     private void forceReplans() {

@@ -51,6 +51,14 @@ public final class WarmUpCluster implements AutoCloseable {
     private static final String ANY_PORT = "127.0.0.1:0";
     private static final double STAND_IN_COST_US = 1;
 
+    /** Lets the warm-up activate scorers. */
+    private static final FaultDecorators SCORER_ALIASES = new FaultDecorators() {
+        @Override
+        public boolean isScorerAlias(long digest) {
+            return FaultDecorators.isInjectedDigest(digest);
+        }
+    };
+
     private final Path directory = Files.createTempDirectory("shunt-warm-up-");
     private final String secret = Tokens.generateToken();
     private final NettyEventLoop loop = new NettyEventLoop("warm-up", new Metrics());
@@ -106,7 +114,7 @@ public final class WarmUpCluster implements AutoCloseable {
                         file,
                         new NodeContext(member.id(), loop, network, new Metrics()),
                         resources,
-                        enablesFaults ? FaultDecorators.create(() -> FaultSettings.NONE) : FaultDecorators.NONE);
+                        enablesFaults ? FaultDecorators.create(() -> FaultSettings.NONE) : SCORER_ALIASES);
                 network.addComponent(node);
                 nodes.add(node);
             }

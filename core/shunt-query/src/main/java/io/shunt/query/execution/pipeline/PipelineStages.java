@@ -21,6 +21,10 @@ final class PipelineStages {
         return stages;
     }
 
+    List<Row> listQueuedRows() {
+        return stages.stream().flatMap(stage -> stage.getRows().stream()).toList();
+    }
+
     StageExecution getOrCreateStage(Row row) {
         ScorerSet pendingScorers = listPendingScorers(row);
         for (int index = 0; index < stages.size(); index++) {

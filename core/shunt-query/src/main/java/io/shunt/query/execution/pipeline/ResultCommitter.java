@@ -41,7 +41,10 @@ public final class ResultCommitter {
     public void commitRow(Attempt attempt, Row row, RowResults results, int rowIndex, long nowNanos) {
         ScoreFailure failure = results.findFailure(rowIndex);
         if (failure != null) {
-            pipeline.getReuse().releaseClaims();
+            // The fault of one worker only moves a batch.
+            if (!RowResults.isScorerFault(failure) || failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED) {
+                pipeline.getReuse().releaseClaims();
+            }
             pipeline.getScoreFailures().onFailure(row, attempt, failure, nowNanos);
             return;
         }

@@ -278,8 +278,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
     public void rejoinRows(long nowNanos) {
         rebaser.clear();
         history.discardVerdicts();
-        reuse.discardVerdicts();
         ledger.discardVerdicts(nowNanos);
+        reuse.offerRowsAgain(stages.listQueuedRows());
         ledger.checkCoverage();
         if (!isFinished()) {
             scheduler.getAdmission().add(this);
