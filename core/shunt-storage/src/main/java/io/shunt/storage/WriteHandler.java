@@ -28,7 +28,12 @@ final class WriteHandler {
 
     /** A batch whose rows are appended, and the incarnation and epoch in which they were. */
     private record PendingAck(
-            Peer writer, GroupReplica replica, long incarnation, long groupEpoch, WriteAck.Builder ack) {}
+            Peer writer,
+            long sentNanos,
+            GroupReplica replica,
+            long incarnation,
+            long groupEpoch,
+            WriteAck.Builder ack) {}
 
     private final ScanStore store;
     private final Map<Integer, GroupReplica> replicaByGroupId;
@@ -108,7 +113,8 @@ final class WriteHandler {
                     },
                     /* minCachedSecond= */ 0));
 
-            pendingAcks.add(new PendingAck(sender, replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
+            pendingAcks.add(new PendingAck(
+                    sender, request.getSentNanos(), replica, replica.getIncarnation(), batch.getGroupEpoch(), ack));
         }
         if (!pendingAcks.isEmpty()) {
             // A duplicate waits too, because its first copy may not be durable yet.
@@ -152,10 +158,11 @@ final class WriteHandler {
             getReply(pending.writer()).addOutdatedBatchIds(pending.ack().getBatchId());
         } else if (replica.canAcknowledge()) {
             replica.addIncarnations(pending.ack());
-            getReply(pending.writer())
-                    .addAcks(pending.ack()
-                            .setLogPosition(getPositionForWriter.applyAsLong(
-                                    pending.writer().getId())));
+            WriteReply.Builder reply = getReply(pending.writer());
+            reply.setRequestSentNanos(Math.max(reply.getRequestSentNanos(), pending.sentNanos()));
+            reply.addAcks(pending.ack()
+                    .setLogPosition(
+                            getPositionForWriter.applyAsLong(pending.writer().getId())));
         } else if (replica.group.hasChange() && heldAcks.size() < MAX_HELD_ACK_COUNT) {
             heldAcks.add(pending);
         }

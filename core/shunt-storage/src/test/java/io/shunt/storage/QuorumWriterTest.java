@@ -52,6 +52,23 @@ class QuorumWriterTest {
     }
 
     @Test
+    void repeatsFewBatchesToReplicasThatAreOnlySlow() {
+        cluster.store(cluster.createScans(1));
+        for (int index = 0; index < 4; index++) {
+            cluster.get(index).syncNanos = MILLISECONDS.toNanos(200);
+        }
+        List<Write> writes = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            writes.add(cluster.startWrite(cluster.createScans(1), Duration.ofSeconds(2)));
+            cluster.runFor(Duration.ofMillis(4));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(writes).allMatch(write -> "CONFIRMED".equals(write.outcome));
+        assertThat(getWriterMetric("storage_write_retries_total")).isLessThan(200);
+    }
+
+    @Test
     void delaysNoWriteOfACoordinatorThatKeepsItsInterval() {
         cluster.store(cluster.createScans(1));
         cluster.writeIntervalNanos = MILLISECONDS.toNanos(3);

@@ -259,7 +259,7 @@ public final class QuorumWriter implements Component, ScanWriter {
             return;
         }
         long nowNanos = loop.nanoTime();
-        link.recordReply(nowNanos);
+        link.recordReply(envelope.getStorage().getWriteReply().getRequestSentNanos(), nowNanos);
         for (WriteAck ack : envelope.getStorage().getWriteReply().getAcksList()) {
             RoutedBatch routed = sentBatchById.get(ack.getBatchId());
             int replicaIndex = routed == null ? -1 : routed.route().links.indexOf(link);

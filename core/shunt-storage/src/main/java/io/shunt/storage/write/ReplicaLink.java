@@ -19,7 +19,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A writer's queue to one intake node. It limits the retries to a silent node to one probe at a time. */
+/** A writer's queue to one intake node. It limits the retries to a silent or slow node to one probe at a time. */
 public final class ReplicaLink {
     static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
     static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
@@ -31,7 +31,9 @@ public final class ReplicaLink {
     private final Map<Integer, GroupProgress> progressByGroupId = new TreeMap<>();
     private final Map<Integer, GroupProgress> takenProgressByGroupId = new TreeMap<>();
     private final Deque<QueuedBatch> queue = new ArrayDeque<>();
-    private long lastReplyNanos = -1;
+    /** When the latest request that the node has acknowledged was sent. */
+    private long acknowledgedSendNanos = -1;
+
     private long nextProbeNanos;
     private long probeIntervalNanos = MIN_RETRY_NANOS;
 
@@ -86,15 +88,18 @@ public final class ReplicaLink {
                 .toList();
     }
 
-    void recordReply(long nowNanos) {
-        lastReplyNanos = nowNanos;
+    void recordReply(long requestSentNanos, long nowNanos) {
+        // A reply to this coordinator's previous process has the time of another clock.
+        if (requestSentNanos <= nowNanos) {
+            acknowledgedSendNanos = Math.max(acknowledgedSendNanos, requestSentNanos);
+        }
         nextProbeNanos = nowNanos;
         probeIntervalNanos = MIN_RETRY_NANOS;
     }
 
-    /** Returns whether a batch that was last sent at {@code sendNanos} may be sent again now. */
+    /** Returns whether a batch that was last sent at {@code sendNanos} may be sent again now. A copy would only delay a node that is still committing earlier ones. */
     boolean tryAcquireRetry(long sendNanos, long nowNanos) {
-        if (lastReplyNanos >= sendNanos) {
+        if (acknowledgedSendNanos >= sendNanos) {
             return true;
         }
         if (nowNanos < nextProbeNanos) {
@@ -108,8 +113,10 @@ public final class ReplicaLink {
     /** Sends the queued batches while the connection accepts them. */
     void flush(long nowNanos, long wallTimeMillis, long intervalNanos) {
         while (!queue.isEmpty() && peer.isWritable()) {
-            WriteRequest.Builder request =
-                    WriteRequest.newBuilder().setWallTimeMillis(wallTimeMillis).setIntervalNanos(intervalNanos);
+            WriteRequest.Builder request = WriteRequest.newBuilder()
+                    .setWallTimeMillis(wallTimeMillis)
+                    .setIntervalNanos(intervalNanos)
+                    .setSentNanos(nowNanos);
             for (int size = 0; !queue.isEmpty() && size < MAX_MESSAGE_BYTES; ) {
                 QueuedBatch queued = queue.removeFirst();
                 Batch batch = queued.batch();
