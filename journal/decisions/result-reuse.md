@@ -1,0 +1,62 @@
+# Reuse of scores and verdicts across queries
+
+## Problem
+
+`peak-cell` sweeps each scan 3.75 times after its screen, so 0.3.0 scores and joins it 4.75 times. At 16,000 scans/s that needs 40 join cores, and the cell has 20.
+It missed 3.4% of screens and 74% of sweeps ([baseline](peak-baseline.md)). No scheduler can fix that.
+
+## Design
+
+[docs/reuse.md](../../docs/reuse.md) describes the behavior. These were the choices. Options without a figure were not built.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Layout | Eight generations, each one `int[]` with open addressing. Equal verdicts share an object, and the oldest generation is cleared and used again | A map of objects, which the serial collector would copy and trace. A set-associative table, which must rehash to grow, and needs a second structure with its own eviction for the verdicts |
+| Scorer digest | Combined into the key, so two versions coexist during an activation | A table for each digest, which queries of both versions would clear in turn |
+| The earliest deadline for a shared row | The more urgent sweep becomes the owner of a queued row | Passing a deadline to the owner: queues order pipelines, not rows |
+| Notifying subscribers | In an event of their own | Directly, which reenters the owner's step when a subscriber ends and hands rows back |
+| Screens | They own rows, but never look up or subscribe | Not owning: under a backlog, sweeps would repeat exactly the rows that are late |
+| Rebase | One delta for each pair of versions and event loop, only if one thread is as fast with it as all workers are with the catalog | The rebaser of running queries, which fetches a delta for each part. On `cold-sweeps`, rebasing every hit would burn about 3 of the coordinators' 5 cores (by calculation) |
+| Scoring at the replica | A choice of the optimizer, from the recent share of hits | Always, which scores every hit again: 9 cores on `peak-cell` (by calculation) |
+
+In a loop over a full cache of 32 MiB (640,000 rows), a hit on a recent row took 30 to 60 ns, a hit on any row 0.6 µs, a miss 0.7 µs and an insertion 0.3 to 0.4 µs.
+
+## Results
+
+One machine of 32 cores with `cgroup` limits, one run each, no violation. A and B differ in more than the listed change, because batching and planning changed in between.
+
+| Run | `peak-cell` at 16,000 scans/s | Seed | Screens missed | Sweeps missed | `belt` p50 / p99, ms | Verdict hit rate |
+| --- | --- | --- | --- | --- | --- | --- |
+| | 0.3.0 | 2 | 3.44% | 73.9% | 61 / 239 | |
+| A | Reuse and home coordinators; 2 scorer activations | 11 | 1.10% | 4.24% | 27 / 197 | 0.77 |
+| B | Also hedges only from silent coordinators, shared rejoins and a colder warm-up; 31 s stolen | 11 | 0.36% | 1.37% | 22 / 135 | 0.78 |
+| B | The same with 1 activation | 12 | 0.20% | 0.52% | 21 / 71 | 0.78 |
+
+No run missed a query after the step in load, or among the crashes.
+
+| `cold-sweeps`, 60 s, seed 11 | Missed | Swept rows that hit | CPU, s |
+| --- | --- | --- | --- |
+| Reuse off | None of 150,125 screens and 6,094 sweeps | | 1,330 |
+| A cache of 0.25 MiB | None | 6% | 1,305 |
+
+## What went wrong
+
+**A large rule change was activated too early.** The catalog waited until the holders could carry the present load, but a change of 10,000 rules voids every cached verdict, and the load
+doubles for 350 ms. In three simulations with four such changes each, 134 of 4,200 sweeps missed. Waiting for the capacity of twice the load, for at most 1 s, made that 0.
+It costs 0.5 s of the acknowledgement's 1.5 s when workers get the version up to 2 s late.
+
+**Hedges turned a stall into a collapse, which the simulator did not show.** A new epoch or version delays pins by 40 to 70 ms. Clients then hedged every running screen, which doubled the joins.
+A hedge that wins also leaves its verdict outside the home, so sweeps compute the row a third time. In run A, one coordinator's pause during a rule change cost four seconds.
+A third of the cell on four cores, with three activations in 22 s, missed 1,277 to 1,660 screens in three runs, and 4 when only silent coordinators were hedged.
+
+**A wrong guess: cold code.** The warm-up's sweeps all hit, so subscriptions and restarts first ran in the interpreter. The warm-up now activates scorers and changes rules during its queries,
+and running sweeps share their rejoins instead of each joining all its rows. Together that changed 1,412 missed screens to 1,277, which is within the noise.
+
+**The simulator has no host.** It misses nothing at an activation. On the real machine, the cold cache adds 10 cores for 350 ms to the 17 in use, while each of 85 processes handles the new epoch.
+
+## Untried
+
+- After a scorer activation, scoring a row again but joining it only with the rules that test scores. That would leave a quarter of the cold cache's work. Skipping the join when the new scores
+  equal the old ones would do the same in this benchmark alone, whose stand-ins keep their scores, so it was not built.
+- Removing the changed rules' ids from a cached verdict and joining only their new forms, which halves the cost of a rebase, and rebasing on the workers.
+- Sending a hedged screen's verdict to its home.
