@@ -35,6 +35,8 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Restarting a whole fleet](decisions/fleet-restart.md)
 - [The gateway's spool](decisions/gateway-spool.md)
 - [Versioned configurations of a replica group](decisions/group-configurations.md)
+- [Home coordinators](decisions/home-coordinators.md)
+- [Overload at a coordinator](decisions/coordinator-overload.md)
 - [Plain HTTP callers](decisions/http-forwarding.md)
 - [Shedding HTTP overload](decisions/http-overload.md)
 - [The HTTP server](decisions/http-server.md)
