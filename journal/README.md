@@ -28,6 +28,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Searching the decision logs](decisions/decision-search.md)
 - [Diagnosing a node without a token](decisions/monitor-port.md)
 - [Design review](decisions/design-review.md)
+- [The Flink baseline](decisions/flink-baseline.md)
 - [CPU time for each scan, with the second engine](decisions/engine-overhead.md)
 - [An event loop for each core](decisions/event-loops.md)
 - [The first engine's published figures](decisions/first-engine-figures.md)

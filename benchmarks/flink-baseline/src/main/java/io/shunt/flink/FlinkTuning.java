@@ -3,7 +3,7 @@ package io.shunt.flink;
 import io.shunt.bench.peer.PeerParameters;
 import java.util.Map;
 
-/** The client's parameters. journal/decisions/flink-baseline.md has the runs behind the defaults. */
+/** The client's parameters. journal/decisions/flink-baseline.md has the runs so far. */
 final class FlinkTuning {
     static final PeerParameters PARAMETERS = PeerParameters.fromEnvironment(Map.of(
             // It must be below the 30 s timeout of a rule change.
