@@ -37,6 +37,7 @@ public final class Batcher {
     private final BatchTimer writeTimer = new BatchTimer();
     private final BatchTimer readTimer = new BatchTimer();
     private List<LongConsumer> waitingReads = new ArrayList<>();
+    private int storeCount;
 
     /** {@code queryCount} returns the number of running queries. */
     public Batcher(
@@ -61,7 +62,7 @@ public final class Batcher {
 
     /** Adapts the intervals to the recent load. */
     public void refresh(long nowNanos) {
-        pacer.refresh(queryCount.getAsInt(), loop.getBusyNanos(), nowNanos);
+        pacer.refresh(queryCount.getAsInt() + storeCount, loop.getBusyNanos(), nowNanos);
     }
 
     /** Returns the interval between writes. */
@@ -99,6 +100,11 @@ public final class Batcher {
     /** Schedules the next flush of {@link #getWriter}, and returns its time. */
     public long scheduleWrite(long timeoutNanos, long nowNanos) {
         return writeTimer.addQuery(getIntervalNanos(), getMaxDelayNanos(timeoutNanos), nowNanos);
+    }
+
+    /** Changes the number of running stores, which share writes as queries do. */
+    public void addStores(int count) {
+        storeCount += count;
     }
 
     public ScanWriter getWriter() {

@@ -95,12 +95,18 @@ public final class StoreExecution {
 
     private void write() {
         long timeoutNanos = request.deadlineNanos() - loop.nanoTime();
+        batcher.addStores(1);
         batcher.scheduleWrite(request.getTimeoutNanos(), loop.nanoTime());
         if (request.message().getStore().getSkipsScansOutsideRetention()) {
-            batcher.getWriter().writeWithinRetention(decoder.getScans(), timeoutNanos, this::end);
+            batcher.getWriter().writeWithinRetention(decoder.getScans(), timeoutNanos, this::onWriteEnded);
         } else {
-            batcher.getWriter().write(decoder.getScans(), timeoutNanos, this::end);
+            batcher.getWriter().write(decoder.getScans(), timeoutNanos, this::onWriteEnded);
         }
+    }
+
+    private void onWriteEnded(@Nullable Failure failure) {
+        batcher.addStores(-1);
+        end(failure);
     }
 
     private void runStep(Runnable step) {

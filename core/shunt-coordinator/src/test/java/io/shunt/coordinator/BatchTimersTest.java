@@ -1,0 +1,73 @@
+package io.shunt.coordinator;
+
+import static io.shunt.coordinator.TestCluster.createScans;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.StoreRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BatchTimersTest {
+    /** Costly messages give the intervals of a large fleet. */
+    private final TestCluster cluster = TestCluster.createWarm("adaptive", Map.of("exchange_cpu_ms", "20"));
+
+    @Test
+    void firstReadsOfSweepsLeaveWithAWrite() {
+        List<Integer> unflushedCounts = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> {
+            if (envelope.getExecution().getTask().hasRange()) {
+                unflushedCounts.add(cluster.unflushedWriteCount);
+            }
+        });
+
+        for (int index = 0; index < 500; index++) {
+            cluster.screen(createScans(1), 300);
+            if (index % 50 == 49) {
+                cluster.sweep(500);
+            }
+            cluster.scheduler.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(unflushedCounts).hasSizeGreaterThan(10).containsOnly(0);
+    }
+
+    @Test
+    void concurrentStoresShareWrites() {
+        StoreRequest store = StoreRequest.newBuilder()
+                .addScans(createScans(1).getFirst().payload())
+                .build();
+
+        int maxUnflushedCount = 0;
+        for (int index = 0; index < 2_000; index++) {
+            cluster.submit(Request.newBuilder().setStore(store), 300);
+            cluster.scheduler.runFor(Duration.ofNanos(400_000));
+            maxUnflushedCount = Math.max(maxUnflushedCount, cluster.unflushedWriteCount);
+        }
+
+        assertThat(maxUnflushedCount).isGreaterThan(5);
+    }
+
+    @Test
+    void loneScreenWaitsOnlyForItsWorkAndItsWrite() {
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        double writeSentMicros = getStageMicros("write_sent");
+        double storedMicros = getStageMicros("stored");
+
+        cluster.await(cluster.screen(createScans(1), 300));
+
+        assertThat(getStageMicros("write_sent") - writeSentMicros).isLessThan(100);
+        assertThat(getStageMicros("stored") - storedMicros).isBetween(1_000.0, 1_500.0);
+    }
+
+    private double getStageMicros(String stage) {
+        return cluster.coordinatorNode
+                .getContext()
+                .metrics()
+                .takeSnapshot()
+                .get("screen_stage_microseconds_total{stage=\"" + stage + "\"}");
+    }
+}
