@@ -34,15 +34,15 @@ public final class DecisionJson {
     }
 
     /** Writes a line for each gap, which has the type {@code gap}, and then one for each decision. */
-    public static void writeLines(JsonGenerator json, DecisionPage page) {
-        for (DecisionHistory.Gap gap : page.gaps()) {
+    public static void writeLines(JsonGenerator json, List<DecisionHistory.Gap> gaps, List<Decision> decisions) {
+        for (DecisionHistory.Gap gap : gaps) {
             json.writeStartObject();
             json.writeStringProperty("type", "gap");
             writeGapFields(json, gap);
             json.writeEndObject();
             json.writeRaw('\n');
         }
-        for (Decision decision : page.decisions()) {
+        for (Decision decision : decisions) {
             writeDecision(json, decision);
             json.writeRaw('\n');
         }

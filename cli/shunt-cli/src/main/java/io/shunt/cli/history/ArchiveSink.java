@@ -1,5 +1,11 @@
 package io.shunt.cli.history;
 
+import io.shunt.api.Decision;
+import io.shunt.api.DecisionHistory;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.io.UncheckedIOException;
+
 import io.shunt.api.DecisionPage;
 import io.shunt.json.DecisionJson;
 import io.shunt.json.JsonOutput;
@@ -20,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * Writes the feed to numbered gzip files, with a gzip member for each page. The state file has the cursor and the length of the open
+ * Writes the feed to numbered gzip files, with whole gzip members for each page. The state file has the cursor and the length of the open
  * file, so a restart cuts off what a crash left after that, and repeats no page.
  */
 final class ArchiveSink implements FeedSink {
-    private static final String OPEN_SUFFIX = ".open";
+    private static final int RECORDS_PER_MEMBER = 512;
+private static final String OPEN_SUFFIX = ".open";
     private static final Pattern STATE = Pattern.compile("(?<number>\\d{1,10}) (?<bytes>\\d{1,18}) (?<cursor>\\S*)\n");
 
     private final Path directory;
@@ -92,7 +99,7 @@ final class ArchiveSink implements FeedSink {
     @Override
     public void writePage(DecisionPage page) throws IOException {
         if (!page.decisions().isEmpty() || !page.gaps().isEmpty()) {
-            appendMember(compressPage(page));
+            appendMembers(compressPage(page));
         }
         cursor = page.cursor();
         saveState();
@@ -112,7 +119,20 @@ final class ArchiveSink implements FeedSink {
         rotateFile();
     }
 
-    private static byte[] compressPage(DecisionPage page) throws IOException {
+    /** Compression takes most of the CPU time, so the members of a large page are encoded in parallel. */
+    private static byte[] compressPage(DecisionPage page) {
+        List<Decision> decisions = page.decisions();
+        var members = new ByteArrayOutputStream();
+        IntStream.range(0, Math.max(1, Math.ceilDiv(decisions.size(), RECORDS_PER_MEMBER)))
+                .parallel()
+                .mapToObj(index -> compressLines(
+                        index == 0 ? page.gaps() : List.of(),
+                        decisions.subList(index * RECORDS_PER_MEMBER, Math.min(decisions.size(), (index + 1) * RECORDS_PER_MEMBER))))
+                .forEachOrdered(members::writeBytes);
+        return members.toByteArray();
+    }
+
+    private static byte[] compressLines(List<DecisionHistory.Gap> gaps, List<Decision> decisions) {
         var member = new ByteArrayOutputStream();
         try (var output = new GZIPOutputStream(member, 64 << 10) {
                     {
@@ -120,20 +140,19 @@ final class ArchiveSink implements FeedSink {
                     }
                 };
                 JsonGenerator json = JsonOutput.createGenerator(output)) {
-            DecisionJson.writeLines(json, page);
-        }
+            DecisionJson.writeLines(json, gaps, decisions); } catch (IOException e) { throw new UncheckedIOException(e); }
         return member.toByteArray();
     }
 
-    private void appendMember(byte[] member) throws IOException {
+    private void appendMembers(byte[] members) throws IOException {
         Path file = getFile(fileNumber, OPEN_SUFFIX);
         if (fileBytes == 0) {
             fileStartNanos = System.nanoTime();
             Files.createFile(file);
             DurableFiles.sync(directory);
         }
-        Files.write(file, member, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
-        fileBytes += member.length;
+        Files.write(file, members, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+        fileBytes += members.length;
     }
 
     private void rotateFile() throws IOException {

@@ -33,7 +33,7 @@ final class StreamSink implements FeedSink {
     @Override
     public void writePage(DecisionPage page) throws IOException {
         try (JsonGenerator json = JsonOutput.createGenerator(output)) {
-            DecisionJson.writeLines(json, page);
+            DecisionJson.writeLines(json, page.gaps(), page.decisions());
         }
         if (output.checkError()) {
             throw new IOException("cannot write to standard output");

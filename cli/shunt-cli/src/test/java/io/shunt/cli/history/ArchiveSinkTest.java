@@ -1,5 +1,11 @@
 package io.shunt.cli.history;
 
+import io.shunt.api.Decision;
+import java.util.stream.IntStream;
+import java.util.Map;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -72,6 +78,21 @@ class ArchiveSinkTest {
         assertThatThrownBy(() -> openSink(1)).hasMessageContaining("has size_bytes=0");
         Files.delete(directory.resolve("state"));
         assertThatThrownBy(() -> openSink(1)).hasMessageContaining("does not account for it");
+    }
+
+    @Test
+    void writesEveryRecordOfALargePageInOrder() throws IOException {
+        Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P").build();
+        List<Decision> decisions = IntStream.range(0, 2_000)
+                .mapToObj(index -> new Decision("id" + index, "coordinator-0", "screen", Instant.EPOCH, "ff", 1, 4, RuleMatcher.Match.CLEAR, Map.of(), "", scan))
+                .toList();
+
+        try (ArchiveSink sink = openSink(1)) {
+            sink.writePage(new DecisionPage(decisions, List.of(), "cursor", Instant.EPOCH, true));
+        }
+
+        assertThat(readFile(1).stream().map(line -> line.split("\"", -1)[3]).toList())
+                .isEqualTo(decisions.stream().map(Decision::decisionId).toList());
     }
 
     private ArchiveSink openSink(long maxFileBytes) throws IOException {
