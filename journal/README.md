@@ -25,6 +25,9 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [CPU limits with cgroups](decisions/cpu-limits.md)
 - [The decision log's backlog](decisions/decision-log-backlog.md)
 - [Recording a verdict before it is sent](decisions/record-before-sending.md)
+- [Replicating decision records](decisions/replicated-decisions.md)
+- [The feed's position](decisions/decision-feed.md)
+- [Tables: the format of old rows](decisions/tables.md)
 - [Searching the decision logs](decisions/decision-search.md)
 - [Diagnosing a node without a token](decisions/monitor-port.md)
 - [Design review](decisions/design-review.md)

@@ -2,24 +2,23 @@ package io.shunt.cli.history;
 
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.io.UncheckedIOException;
-
 import io.shunt.api.DecisionPage;
 import io.shunt.json.DecisionJson;
 import io.shunt.json.JsonOutput;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ import tools.jackson.core.JsonGenerator;
  */
 final class ArchiveSink implements FeedSink {
     private static final int RECORDS_PER_MEMBER = 512;
-private static final String OPEN_SUFFIX = ".open";
+    private static final String OPEN_SUFFIX = ".open";
     private static final Pattern STATE = Pattern.compile("(?<number>\\d{1,10}) (?<bytes>\\d{1,18}) (?<cursor>\\S*)\n");
 
     private final Path directory;
@@ -127,7 +126,9 @@ private static final String OPEN_SUFFIX = ".open";
                 .parallel()
                 .mapToObj(index -> compressLines(
                         index == 0 ? page.gaps() : List.of(),
-                        decisions.subList(index * RECORDS_PER_MEMBER, Math.min(decisions.size(), (index + 1) * RECORDS_PER_MEMBER))))
+                        decisions.subList(
+                                index * RECORDS_PER_MEMBER,
+                                Math.min(decisions.size(), (index + 1) * RECORDS_PER_MEMBER))))
                 .forEachOrdered(members::writeBytes);
         return members.toByteArray();
     }
@@ -140,7 +141,10 @@ private static final String OPEN_SUFFIX = ".open";
                     }
                 };
                 JsonGenerator json = JsonOutput.createGenerator(output)) {
-            DecisionJson.writeLines(json, gaps, decisions); } catch (IOException e) { throw new UncheckedIOException(e); }
+            DecisionJson.writeLines(json, gaps, decisions);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return member.toByteArray();
     }
 

@@ -1,17 +1,14 @@
 package io.shunt.cli.history;
 
-import io.shunt.api.Decision;
-import java.util.stream.IntStream;
-import java.util.Map;
-import io.shunt.api.RuleMatcher;
-import io.shunt.api.Scan;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +16,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,7 +83,18 @@ class ArchiveSinkTest {
     void writesEveryRecordOfALargePageInOrder() throws IOException {
         Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P").build();
         List<Decision> decisions = IntStream.range(0, 2_000)
-                .mapToObj(index -> new Decision("id" + index, "coordinator-0", "screen", Instant.EPOCH, "ff", 1, 4, RuleMatcher.Match.CLEAR, Map.of(), "", scan))
+                .mapToObj(index -> new Decision(
+                        "id" + index,
+                        "coordinator-0",
+                        "screen",
+                        Instant.EPOCH,
+                        "ff",
+                        1,
+                        4,
+                        RuleMatcher.Match.CLEAR,
+                        Map.of(),
+                        "",
+                        scan))
                 .toList();
 
         try (ArchiveSink sink = openSink(1)) {

@@ -1,0 +1,42 @@
+# The feed's position
+
+**Problem.** A cursor must pass no record, through any coordinator and across changes of members. But a group has no leader, and each replica's log has its own order. A copy reorders it again.
+
+| Option | Outcome |
+| --- | --- |
+| A sequence number for each coordinator's run | Not built. A cursor would have coordinators times groups entries |
+| An offset in one replica's log | Not built. After that replica's loss, no offset in another corresponds to it, so the reader would start again at the oldest record |
+| The time of the verdict, read with a fixed lag | Not built. A spool that is shipped late would be passed |
+| A feed time, and a fence before each read (chosen) | A cursor is one number for each group. A read is an ordinary range of a read quorum, and an expired cursor is one below the watermark |
+
+A fence is an ordinary write, so it has the checks of epochs and incarnations. A replica that has seen a fence or a read still stores an earlier row, which may be the only copy, but its acknowledgement does not count.
+A confirmed row was therefore counted by some member of each read quorum before that member was read.
+
+Saving each fence would cost two syncs for each poll. A replica saves a lease of 4 s instead, and after a start or on joining treats its own and its peers' leases as fences. It counts no row before it has recovered, or copied its first window.
+The protocol has deterministic tests and runs in random faults. It has no Spin model.
+
+## Clocks
+
+Random faults skew clocks by up to 5.5 hours, and broke four designs in turn. None lost a record from the disks, but each kept one from the feed.
+
+| Design | Failure |
+| --- | --- |
+| The coordinator's clock, raised after a refusal | A coordinator that was minutes ahead wrote rows that the feed reached only then (7 of 100 seeds) |
+| The replicas' clocks ("Take feed times from the replicas' clocks") | A quorum that was hours ahead accepted rows hours ahead (3 seeds) |
+| The coordinator's clock, at least the replicas' logical clock and at most their wall clock plus 5 minutes (chosen) | If all of them were ahead together, rows stayed in the future (seed 5000148). A reader now also reads that range, without a fence |
+| Resetting a future horizon to 0 once the clocks are right | A cursor that had not followed them was ahead of the next rows (seed 20000002). It is now reset to the largest lead |
+
+**Open.** If all clocks go wrong twice, the second time by less, and no reader polls meanwhile, the second period's rows appear only when their time comes.
+
+## Speed
+
+One run each, on three cores of a shared machine that also ran the cluster: four replicas with 100 million records, and one coordinator. Each rate is over 12 s, including the consumer's start.
+
+| Consumer | Records a second |
+| --- | --- |
+| `shunt decisions follow`, to a file, with only C1 | 113,000 |
+| The same with C2 | 190,000 |
+| To gzip files, on one thread | 69,000 |
+| To gzip files, in parallel | Not measured yet |
+
+The replicas took 1.4 µs of CPU for each record, the coordinator 0.8 and the consumer 8.8. For 1,007 screens at about 50 a second, the lag from a result to its record over HTTP was 0.42 s at p50 and 0.57 s at p99, with no duplicate.

@@ -1,0 +1,48 @@
+# Tables: the format of old rows
+
+**Problem.** With three days of one group, 100 million scans and their records take 36 GB in 9,000 segments. A start read all of them, each had extents in memory, a parcel had no index, and a sweep of one station read its neighbors' rows.
+
+| Option | Outcome |
+| --- | --- |
+| An index at the end of each segment | Not built. A lookup would open 9,000 files |
+| A Bloom filter in memory for each segment | Kept for the newest 10 minutes. For all, it would take 150 MB, and its false positives would read 45 segments |
+| Index files beside unchanged segments | Not built. Stations stay interleaved, and nothing is compressed |
+| Rewriting 64 MiB of segments as one file of the same blocks (chosen) | 589 files. Damage, repair and expiry treat a table as a segment with a range of ids. Segments of every earlier format are compacted alike |
+
+The file's name has its ids, so the state files did not change. Wherever a disk has a table and all its segments, a start deletes the table.
+A cursor into a replaced segment continues at the table's start, which repeats rows, as an evicted cache already did.
+
+A start trusts a table's summary, so it no longer finds damage to old rows. A read or the scrubber does, and the scrubber takes five hours for 589 tables. A table that has been damaged is loaded from its rows from then on.
+
+## Compression
+
+Blocks of 64 KiB with `peak-cell`'s scans, whose rows have 184 bytes, 16 of them a hash. Two runs on a shared machine.
+
+| Library | Ratio | Compression, ns for each row | Decompression |
+| --- | --- | --- | --- |
+| LZ4, native (chosen) | 1.91 | 320 to 440 | 51 to 64 |
+| LZ4, in Java | 1.89 | 780 to 930 | 250 to 350 |
+| Zstandard, level 1 | 2.25 | 520 to 680 | 210 to 230 |
+| Deflate, level 1 | 2.22 | 2,100 to 2,400 | 620 to 640 |
+
+A recall should read a row in 333 ns, of which Zstandard would take two thirds to save 15% of the disk.
+
+Encoding a table takes 0.9 to 1.2 µs for each scan with its record, on each replica, without the I/O. That is about 4 µs for each scan in a steady state. **No benchmark shorter than 10 minutes includes it.**
+
+## Figures
+
+100 million scans with their records were generated directly as tables, of one station. Four replicas shared the files through hard links, with one coordinator, on three cores of a shared machine. There was no other load, and one run of each.
+
+| Measurement | Result |
+| --- | --- |
+| Disk | 17 GiB, from 34 |
+| Parcel lookup over HTTP, 200 parcels, page cache warm | p50 19 ms, maximum 29 ms. The first took 145 ms |
+| The same, 15 parcels, with the files evicted from the page cache before each | p50 88 ms, maximum 115 ms |
+| From `cluster up` until a killed replica is ready, files evicted | 2.9 s |
+| Live heap of a replica; RSS | 49 MB; 204 MiB |
+| Sweep of a station without rows, over all three days | 11 ms |
+| Recall of 15 million rows | 0.54 to 0.64 million rows for each CPU second, as before |
+
+A lookup reads a page of every table, so for seven days expect 2.3 times as long: within 100 ms only while the index pages are cached. Larger tables would reduce that.
+
+**Open.** 26 MB of that heap are the digests of each second, which grow with the retention although not with the rate.
