@@ -57,6 +57,17 @@ On real processes with `cgroup` limits, on 32 cores, one run each, before reuse 
 | `node-loss` | 2 of 240,423 | 0 of 13,103 | 0.053% |
 | `zone-loss` | 3 of 600,263, all in `zone_returns` | 0 of 14,981 | 0.10% |
 
+With reuse and home coordinators, `zone-loss` ran as written, once, and **missed its target:**
+
+| Window | Screens missed | Sweeps missed | Stores unconfirmed |
+| --- | --- | --- | --- |
+| `first_minute` | 1,093 of 240,323 | 50 of 6,125 | 0.23% |
+| `two_zones` | 7 of 240,475 | 0 of 6,018 | 0.02% |
+| `zone_returns` | 0 of 240,139 | 0 of 5,893 | 0 |
+
+Most sampled misses were 3.7 to 4.0 s after the loss, when the groups shrink, and about half of the screens waited for their pins. The simulator, which has no cold code, does not show this.
+`larkspur-zones`, simulated at 6,000 scans/s and 10 sweeps a second, missed 1 of 450,323 screens and none of 1,438 sweeps.
+
 ### Quorums, and the catalog's size
 
 Simulated, with reuse: `zone-loss` at 4,000 scans/s, with the zone gone for the last 60 of 75 s and no regrowth. Three seeds each, 449,610 screens and 22,563 sweeps. For 5, 3, 3, only `Quorums.ZONED` was changed.

@@ -37,6 +37,16 @@ Traffic cancels them. A first start has no traffic, and is unchanged.
 | **Listen first** | 6 s | 17 s | 23 s |
 | Listen first, with C1 alone | 4 s | Before 10 s | Before 10 s |
 
+With later changes to routing and writes, and another seed, one run each:
+
+| Scans/s | Last second with over 1% of screens missed | Later misses, until 70 s |
+| --- | --- | --- |
+| 2,400 | 17 s | None |
+| 9,600, the peak load | 26 s, and 36 s at the first rule change after it (205 screens) | None after 36 s |
+
+So the 20 s are met at the brief's load, and **missed at four times that.** The run with C1 alone suggests that the background compiler, which shares the node's quota, costs most of the difference.
+Holding C2 back until the backlog has gone was not tried: a directive that excludes a method excludes it for good.
+
 ## Asking the coordinators
 
 A starting intake node asked every coordinator for its last acknowledgements, which is 320,000 connections in a fleet of 3,205 nodes.

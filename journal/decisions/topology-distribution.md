@@ -18,6 +18,17 @@ Each figure is one simulated run of that workload's 3,205 nodes, with its own se
 
 A drain at a tenth of the load then missed none of 11,930 screens with calibrated costs. With high costs, and only the first change, 19% missed, mostly for their pins.
 
+## The whole fleet under load
+
+`simulated/fleet-3200-changes` has 3,205 nodes, 1,600 clients and 160,000 scans/s, with a drain at 1 s, a dead rack from 2 s and an import of 200,000 rules at 4 s.
+One simulated run of 10 s, with calibrated costs and reuse, had no violation:
+
+| Screens missed | Sweeps missed | `belt` p99 | Stores unconfirmed | Import acknowledged |
+| --- | --- | --- | --- | --- |
+| 0 of 800,586 | 0 of 1,031 | 58 ms | 0.13% | 2.3 s |
+
+That is too few sweeps to show a rate of 0.01%. The run took 631 s in a heap of 40 GiB; 12 GiB did not suffice for its report.
+
 ## Options
 
 | Option | Assessment |
@@ -32,6 +43,6 @@ A drain at a tenth of the load then missed none of 11,930 screens with calibrate
 ## Open
 
 - Each node still parses, indexes and stores the whole topology for each epoch. The simulator charges nothing for that.
-- Each intake node queries every coordinator at its start, and each client can connect to every coordinator.
+- Each client can connect to every coordinator.
 - The leader visits every join worker for each readiness report. Coalescing those checks broke two tests of the activation's timing, and was dropped.
 - Witness rounds kept the replicas at about 35,000 replies a second after the start.
