@@ -38,6 +38,7 @@ final class CoordinatorLink {
     private Connection connection = Connection.UNOPENED;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private @Nullable Failure refusal;
+    private @Nullable Attempt hedgedAttempt;
     private boolean silent;
     private int lostRaceCount;
     private long avoidanceNanos;
@@ -148,15 +149,18 @@ final class CoordinatorLink {
     }
 
     /**
-     * Returns whether a small screen that is late here may be hedged now. If this coordinator is responsive, the cause is
+     * Returns whether {@code attempt}, of a small screen that is late here, may be hedged now. If this coordinator is responsive, the cause is
      * probably as present elsewhere, where copies would add to it. So one screen at a time tries, until a copy wins.
      */
-    boolean allowsHedge() {
-        return getPenalty() != Penalty.NONE
-                || lostRaceCount > 0
-                || attempts.stream()
-                        .noneMatch(attempt -> attempt.getCall().isSmallScreen()
-                                && attempt.getCall().countRunningAttempts() > 1);
+    boolean tryAcquireHedge(Attempt attempt) {
+        if (getPenalty() == Penalty.NONE
+                && lostRaceCount == 0
+                && hedgedAttempt != null
+                && hedgedAttempt.getCall().countRunningAttempts() > 1) {
+            return false;
+        }
+        hedgedAttempt = attempt;
+        return true;
     }
 
     void recordAnswer() {
@@ -251,5 +255,8 @@ final class CoordinatorLink {
 
     void removeAttempt(Attempt attempt) {
         attempts.remove(attempt);
+        if (attempt.equals(hedgedAttempt)) {
+            hedgedAttempt = null;
+        }
     }
 }

@@ -418,7 +418,7 @@ abstract class RoutedCall<T> extends Call<T> {
                 return;
             }
             markSilentLinks();
-            if (isSmallScreen() && countRunningAttempts() == 1 && !link.allowsHedge()) {
+            if (isSmallScreen() && countRunningAttempts() == 1 && !link.tryAcquireHedge(attempts.getLast())) {
                 awaitHedge(nanoTime() + MAX_JITTER_NANOS / 2, /* canPostpone= */ true);
             } else if (!tryHedge()) {
                 scheduleHedge();

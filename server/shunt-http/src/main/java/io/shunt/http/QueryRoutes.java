@@ -9,6 +9,7 @@ import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
+import io.shunt.client.ScreenResult;
 import io.shunt.protocol.codec.EncodedRows;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
@@ -47,11 +48,13 @@ final class QueryRoutes {
     private static CompletableFuture<Reply> screenScans(Exchange exchange, Backend backend) {
         ScreenRequest request = exchange.readBody(input -> RequestJson.readScans(input, /* isQuery= */ true));
         long deadlineNanos = exchange.getArrivalNanos() + request.deadline().toNanos();
+        CompletableFuture<ScreenResult> screen =
+                exchange.call(client -> client.screen(request, exchange.getArrivalNanos(), exchange.getQueryId()));
+        // Directly after the screen, so that one wake-up of the event loop serves both.
         CompletableFuture<Optional<String>> homeUrl = request.scans().isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : backend.findHomeUrl(request.scans().getFirst().station());
-        return exchange.call(client -> client.screen(request, exchange.getArrivalNanos(), exchange.getQueryId()))
-                .thenCompose(screened -> {
+        return screen.thenCompose(screened -> {
                     Reply reply = createReply(screened.result(), screened.stored(), deadlineNanos);
                     return screened.stored()
                             ? CompletableFuture.completedFuture(reply)

@@ -25,8 +25,11 @@ public final class OverloadController {
     /** The delay of a loop that is less busy has another cause, which refusals do not remove. */
     private static final double MIN_BUSY_SHARE = 0.85;
 
-    /** A query with a longer timeout can wait, and its pages yield to more urgent ones. */
+    /** A query with a longer timeout is never refused. Its pages yield to more urgent queries. */
     private static final long MAX_SHED_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    private static final int SWEEP_TIMEOUT_TO_DELAY_RATIO = 64;
+    private static final int SCREEN_TIMEOUT_TO_DELAY_RATIO = 16;
 
     // How much one window changes the level, if its delay is 0 or twice the limit.
     private static final double SWEEP_STEP = 0.2;
@@ -86,7 +89,7 @@ public final class OverloadController {
 
     /** Throws {@code OVERLOADED} to refuse a screen, store, sweep or part. */
     public void admitRequest(Request request, long timeoutNanos, long nowNanos) {
-        if (!isShedding(nowNanos) || timeoutNanos > MAX_SHED_TIMEOUT_NANOS) {
+        if (!isShedding(nowNanos) || timeoutNanos > computeMaxShedTimeoutNanos(request.hasSweep())) {
             return;
         }
         // One refused part ends its sweep, so all coordinators refuse the same sweeps.
@@ -97,5 +100,14 @@ public final class OverloadController {
                     ErrorCode.OVERLOADED,
                     "cause=coordinator: its event loop is full, with delay_ms=" + Math.round(delayNanos / 1e6));
         }
+    }
+
+    /** The delay may come from queries that are exempt, so a query that it hardly endangers is not refused either. */
+    private double computeMaxShedTimeoutNanos(boolean isSweep) {
+        return Math.min(
+                (double) MAX_SHED_TIMEOUT_NANOS,
+                isSweep
+                        ? SWEEP_TIMEOUT_TO_DELAY_RATIO * Math.max(delayNanos, SWEEP_DELAY_NANOS)
+                        : SCREEN_TIMEOUT_TO_DELAY_RATIO * Math.max(delayNanos, SCREEN_DELAY_NANOS));
     }
 }

@@ -39,6 +39,15 @@ class OverloadControllerTest {
     }
 
     @Test
+    void admitsQueriesWhoseTimeoutsAreFarAboveTheDelay() {
+        runTicks(1_000, 25, 1);
+
+        assertThat(countRefusedScreens()).isEqualTo(100);
+        assertThat(isRefused(SCREEN, 500)).isFalse();
+        assertThat(listRefusedSweepIds(1_800)).isEmpty();
+    }
+
+    @Test
     void refusesTheSameSweepsEachTime() {
         runTicks(22, 15, 1);
 
