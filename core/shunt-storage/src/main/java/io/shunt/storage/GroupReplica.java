@@ -524,7 +524,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         }
         store.clocks.recordTime(peerId, status.getWallTimeMillis());
         misplacedRows.recordPeerStatus(peerId, status);
-        if (!knowsFeedHorizon()) {
+        // A reader follows an adopted lease, so adopting a peer's later ones too would drive the feed clock ahead.
+if (!knowsFeedHorizon() && !recovery.isRegisteredWith(peerId)) {
             store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
         }
         incarnations.learnStatus(peerId, status);

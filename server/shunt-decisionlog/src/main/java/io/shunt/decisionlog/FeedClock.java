@@ -1,5 +1,7 @@
 package io.shunt.decisionlog;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -69,6 +71,14 @@ public final class FeedClock implements Component {
         // A feed clock that is far ahead of all wall clocks is left from a time when those were wrong.
         boolean isValid = feedClocks[quorum - 1] <= Math.max(ownNanos, groupNanos) + 2 * FeedHorizon.MAX_LEAD_NANOS;
         return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
+    }
+
+    /** Returns the latest time that any replica's clocks showed at {@code pastNanos}, a value of the loop's clock. */
+    long findLatestMillis(long pastNanos) {
+        return NANOSECONDS.toMillis(sampleByNodeId.values().stream()
+                .mapToLong(sample -> Math.max(sample.feedClockNanos(), sample.wallTimeNanos()) + pastNanos - sample.receivedNanos())
+                .max()
+                .orElse(0));
     }
 
     private List<Sample> listRecentSamples(ReplicaGroup group) {

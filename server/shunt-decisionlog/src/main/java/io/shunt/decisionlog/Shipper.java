@@ -58,7 +58,7 @@ final class Shipper {
         void onConfirmed();
 
         /** The frame has left the heap, and must be shipped again. That never happens to a gap. */
-        void onDropped();
+        default void onDropped() { throw new IllegalStateException("a gap was dropped"); }
     }
 
     private record Entry(Frame frame, Owner owner) {}

@@ -24,7 +24,10 @@ final class SpoolFiles {
     /** The id under which gaps are tracked, which no file has. */
     private static final long GAPS_ID = 0;
 
-    private enum Age {
+    /** Less than the time that a coordinator takes to restart. */
+private static final long CLOCK_TOLERANCE_MILLIS = 200;
+
+private enum Age {
         NEW,
         /** It has been closed since the previous tick. */
         CLOSED,
@@ -64,6 +67,7 @@ final class SpoolFiles {
     private final EventLoop loop;
     private final Spool spool;
     private final Shipper shipper;
+private final FeedClock clock;
     private final LongAdder gapCounter;
     private final Map<Long, SpoolFile> fileById = new LinkedHashMap<>();
     private @Nullable SpoolFile activeFile;
@@ -73,6 +77,7 @@ final class SpoolFiles {
     SpoolFiles(NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock) {
         this.loop = context.loop();
         this.spool = spool;
+this.clock = clock;
         this.shipper = new Shipper(context, writer, clock, this::replayNextFile);
         gapCounter = context.metrics().getCounter("decision_log_gaps_total");
         Spool.Leftovers leftovers = spool.getLeftovers();
@@ -132,7 +137,16 @@ final class SpoolFiles {
         gapCounter.increment();
         SpoolFile gaps = getFile(GAPS_ID, fromMillis);
         gaps.firstMillis = Math.min(gaps.firstMillis, fromMillis);
-        shipFrame(Frame.ofGap(DecisionCodec.encodeGap(from, Instant.ofEpochMilli(nowMillis), reason)), gaps);
+        long nowNanos = loop.nanoTime();
+        gaps.unconfirmedCount++;
+        shipper.ship(Frame.ofGap(DecisionCodec.encodeGap(from, Instant.ofEpochMilli(nowMillis), reason)), () -> {
+            // If this coordinator's clock is behind, the gap has ended before the lost records.
+            long latestMillis = clock.findLatestMillis(nowNanos);
+            if (latestMillis > nowMillis + CLOCK_TOLERANCE_MILLIS) {
+                shipFrame(Frame.ofGap(DecisionCodec.encodeGap(from, Instant.ofEpochMilli(latestMillis + CLOCK_TOLERANCE_MILLIS), reason)), gaps);
+            }
+            gaps.onConfirmed();
+        });
     }
 
     boolean hasUnconfirmedGap() {

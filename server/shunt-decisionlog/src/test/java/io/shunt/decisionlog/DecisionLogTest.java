@@ -174,6 +174,16 @@ class DecisionLogTest {
     }
 
     @Test
+    void gapCoversALostRecordAlthoughTheNextRunsClockIsBehind() {
+        Instant time = cluster.getTime().truncatedTo(ChronoUnit.MILLIS);
+        cluster.recordScreen("P");
+        cluster.spoolFiles.losePower();
+        cluster.clockOffsetMillis = -60_000;
+
+        assertThat(cluster.startCoordinator().readFeed(null).gaps()).anyMatch(gap -> !gap.to().isBefore(time));
+    }
+
+    @Test
     void backlogSurvivesPowerLossOnceItIsSynced() {
         cluster.crashIntakes(0, 1, 2, 3);
         cluster.recordScreen("P");
