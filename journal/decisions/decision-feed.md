@@ -17,7 +17,7 @@ The protocol has deterministic tests and runs in random faults. It has no Spin m
 
 ## Clocks
 
-Random faults skew clocks by up to 5.5 hours, and broke four designs in turn. None lost a record from the disks, but each kept one from the feed.
+Random faults skew clocks by up to 5.5 hours, and broke five designs in turn. None lost a record from the disks, but each kept one from the feed.
 
 | Design | Failure |
 | --- | --- |
@@ -25,8 +25,9 @@ Random faults skew clocks by up to 5.5 hours, and broke four designs in turn. No
 | The replicas' clocks ("Take feed times from the replicas' clocks") | A quorum that was hours ahead accepted rows hours ahead (3 seeds) |
 | The coordinator's clock, at least the replicas' logical clock and at most their wall clock plus 5 minutes (chosen) | If all of them were ahead together, rows stayed in the future (seed 5000148). A reader now also reads that range, without a fence |
 | Resetting a future horizon to 0 once the clocks are right | A cursor that had not followed them was ahead of the next rows (seed 20000002). It is now reset to the largest lead |
+| Noticing such a reset only from a cursor that is ahead of the clocks | The clocks were ahead again before the next read (seed 20000479). A reset now raises a generation, and a cursor of an earlier one starts again |
 
-**Open.** If all clocks go wrong twice, the second time by less, and no reader polls meanwhile, the second period's rows appear only when their time comes.
+A gap ends at its coordinator's clock, which can be behind after the restart (seed 20000226). If the replicas' clocks then show a later time, a second gap ends there.
 
 ## Speed
 

@@ -528,7 +528,8 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
 if (!knowsFeedHorizon() && !recovery.isRegisteredWith(peerId)) {
             store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
         }
-        incarnations.learnStatus(peerId, status);
+        store.feedHorizon.adoptGeneration(status.getFeedGeneration());
+incarnations.learnStatus(peerId, status);
         handoff.recordStatus(peerId, status.getHandoff());
         return true;
     }
@@ -538,7 +539,7 @@ if (!knowsFeedHorizon() && !recovery.isRegisteredWith(peerId)) {
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
-                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos());
+                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos()).setFeedGeneration(store.feedHorizon.getGeneration());
         misplacedRows.addToStatus(status);
         incarnations.addToStatus(status);
         return status.build();

@@ -158,6 +158,24 @@ class FeedTest {
     }
 
     @Test
+    void cursorFromTheFutureGetsARecordOfATimeWhenTheClocksWereRightInBetween() {
+        String cursor = null;
+        for (long stepMillis : new long[] {3_600_000, -3_600_000, 3_600_000}) {
+            IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
+            cluster.coordinator.getLoop().stepWallClock(stepMillis);
+            cluster.storeScan(cluster.createScan(0, "P"));
+            if (stepMillis < 0) {
+                cluster.recordScreen("between");
+                cluster.runFor(Duration.ofSeconds(5));
+            } else if (cursor == null) {
+                cursor = cluster.readFeed(null).cursor();
+            }
+        }
+
+        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsOnly("between");
+    }
+
+    @Test
     void expiredCursorGetsOneGapAndTheRetainedRecords() {
         String cursor = cluster.readFeed(null).cursor();
         Instant lostTime = cluster.getTime().plusMillis(200);

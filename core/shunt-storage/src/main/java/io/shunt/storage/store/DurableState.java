@@ -40,7 +40,8 @@ public final class DurableState {
     /** See {@link FeedHorizon}. Whoever changes it calls {@link #markDirty}. */
     long feedLeaseNanos;
 
-    long savedFeedLeaseNanos;
+    long feedGeneration;
+long savedFeedLeaseNanos;
     /** The lease that the previous process left. */
     long restoredFeedLeaseNanos;
 
@@ -63,6 +64,7 @@ public final class DurableState {
         for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
             watermark.merge(copy);
             manifest.merge(copy);
+feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
             restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
             feedLeaseNanos = Math.max(feedLeaseNanos, restoredFeedLeaseNanos);
             for (GroupState group : copy.getGroupsList()) {
@@ -173,7 +175,7 @@ public final class DurableState {
                 .setEpoch(getEpoch(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);
-        builder.setFeedLeaseNanos(feedLeaseNanos);
+        builder.setFeedLeaseNanos(feedLeaseNanos).setFeedGeneration(feedGeneration);
         if (uncheckedStartPosition >= 0) {
             builder.setUncheckedStartPosition(uncheckedStartPosition);
         }

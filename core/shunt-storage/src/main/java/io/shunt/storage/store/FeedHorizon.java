@@ -62,6 +62,8 @@ public final class FeedHorizon {
             state.restoredFeedLeaseNanos = 0;
             state.savedFeedLeaseNanos = 0;
             state.feedLeaseNanos = horizonNanos;
+// A peer may have had resets that this node has missed, and the time exceeds those too.
+state.feedGeneration = Math.max(state.feedGeneration + 1, loop.wallTimeMillis());
             state.markDirty();
         }
         recordRow(feedNanos);
@@ -71,6 +73,18 @@ public final class FeedHorizon {
     void recordRow(long feedNanos) {
         if (feedNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
             clockNanos = Math.max(getClockNanos(), feedNanos);
+        }
+    }
+
+    /** A cursor from before a rise of this value may have passed later rows. */
+    public long getGeneration() {
+        return state.feedGeneration;
+    }
+
+    public void adoptGeneration(long generation) {
+        if (generation > state.feedGeneration) {
+            state.feedGeneration = generation;
+            state.markDirty();
         }
     }
 

@@ -133,13 +133,8 @@ final class FeedPoll {
                 Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
         long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
         if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
-            cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
-            addGap(
-                    GroupReader.formatName(group),
-                    null,
-                    null,
-                    "the cursor is ahead of the clocks, so the feed starts again at the oldest record");
-            fromNanos = 0;
+            rewindGroup(group);
+fromNanos = 0;
         }
         if (fromNanos >= closedNanos) {
             caughtUpCount++;
@@ -156,7 +151,7 @@ final class FeedPoll {
         read(group, query, pages -> {
             if (pages.isEmpty()) {
                 finishGroup();
-            } else if (addPages(group, query, pages)) {
+            } else if (!rewindAfterReset(group, query, pages) && addPages(group, query, pages)) {
                 readFutureRows(
                         group,
                         query,
@@ -166,6 +161,24 @@ final class FeedPoll {
                 finishGroup();
             }
         });
+    }
+
+    /** Returns whether the group has accepted rows behind the cursor, which then starts again. */
+    private boolean rewindAfterReset(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
+        long generation = pages.stream().mapToLong(HistoryPage::getFeedGeneration).max().orElseThrow();
+        if (generation <= cursor.getGenerationByGroupIdOrDefault(group.getId(), 0)) {
+            return false;
+        }
+        cursor.putGenerationByGroupId(group.getId(), generation);
+        if (query.getFromNanos() != 0) {
+            rewindGroup(group);
+        }
+        return query.getFromNanos() != 0;
+    }
+
+    private void rewindGroup(ReplicaGroup group) {
+        cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
+        addGap(GroupReader.formatName(group), null, null, "the clocks were wrong, so the feed starts again at the oldest record");
     }
 
     /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
