@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,40 +16,12 @@ public final class JsonBuffer {
     private byte[] buffer = {};
     private int size;
 
-    public int getSize() {
-        return size;
-    }
-
     public void clear() {
         size = 0;
     }
 
     public void writeTo(OutputStream target) throws IOException {
         target.write(buffer, 0, size);
-    }
-
-    /** Returns a view of the content, which is valid until the next change. */
-    public ByteBuffer asByteBuffer() {
-        return ByteBuffer.wrap(buffer, 0, size);
-    }
-
-    /** Returns the index of the first line feed from {@code start}. There must be one before {@code end}. */
-    public static int findLineFeed(byte[] bytes, int start, int end) {
-        int index = start;
-        while (index + Long.BYTES <= end && flagBytesBelow((long) WORD.get(bytes, index) ^ ONES * '\n', 1) == 0) {
-            index += Long.BYTES;
-        }
-        while (bytes[index] != '\n') {
-            index++;
-        }
-        return index;
-    }
-
-    /** Returns a copy of the content and empties the buffer. */
-    public byte[] takeBytes() {
-        byte[] bytes = Arrays.copyOf(buffer, size);
-        size = 0;
-        return bytes;
     }
 
     /**
@@ -70,15 +41,6 @@ public final class JsonBuffer {
         buffer[size + 1 + length] = '"';
         size += length + 2;
         return true;
-    }
-
-    /** Appends a decimal point and the first 3, 6 or 9 digits of {@code nano}, whichever is the shortest exact form. */
-    public void appendFractionOfSecond(int nano) {
-        // The leading 1 keeps the zeros, and becomes the point.
-        int pointOffset = size;
-        int divisor = nano % 1_000_000 == 0 ? 1_000_000 : nano % 1_000 == 0 ? 1_000 : 1;
-        appendNumber((1_000_000_000 + nano) / divisor);
-        buffer[pointOffset] = '.';
     }
 
     public void appendNumber(long value) {
@@ -104,7 +66,7 @@ public final class JsonBuffer {
         }
     }
 
-    public void appendAscii(String text) {
+    private void appendAscii(String text) {
         reserve(text.length());
         for (int index = 0; index < text.length(); index++) {
             buffer[size++] = (byte) text.charAt(index);

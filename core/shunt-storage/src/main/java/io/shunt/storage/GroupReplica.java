@@ -525,11 +525,11 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         store.clocks.recordTime(peerId, status.getWallTimeMillis());
         misplacedRows.recordPeerStatus(peerId, status);
         // A reader follows an adopted lease, so adopting a peer's later ones too would drive the feed clock ahead.
-if (!knowsFeedHorizon() && !recovery.isRegisteredWith(peerId)) {
+        if (!knowsFeedHorizon() && !recovery.isRegisteredWith(peerId)) {
             store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
         }
         store.feedHorizon.adoptGeneration(status.getFeedGeneration());
-incarnations.learnStatus(peerId, status);
+        incarnations.learnStatus(peerId, status);
         handoff.recordStatus(peerId, status.getHandoff());
         return true;
     }
@@ -539,7 +539,8 @@ incarnations.learnStatus(peerId, status);
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
-                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos()).setFeedGeneration(store.feedHorizon.getGeneration());
+                .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos())
+                .setFeedGeneration(store.feedHorizon.getGeneration());
         misplacedRows.addToStatus(status);
         incarnations.addToStatus(status);
         return status.build();

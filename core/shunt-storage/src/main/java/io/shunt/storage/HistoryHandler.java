@@ -70,7 +70,8 @@ final class HistoryHandler {
                     .setFromNanos(request.getFeed().getFromNanos())
                     .setToNanos(Math.min(page.getToNanos(), Rows.toEpochNanos(Instant.MAX)))
                     .build();
-            reply.setPage(page.setFromNanos(fromNanos).setFeedGeneration(store.feedHorizon.getGeneration())
+            reply.setPage(page.setFromNanos(fromNanos)
+                    .setFeedGeneration(store.feedHorizon.getGeneration())
                     .setLacksPurgedRows(store.purgePolicy.checkRange(range, /* skipsExpiredRows= */ true) != null));
         }
         sender.send(Envelope.newBuilder()

@@ -1,8 +1,7 @@
 package io.shunt.decisionlog;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.Component;
@@ -76,7 +75,8 @@ public final class FeedClock implements Component {
     /** Returns the latest time that any replica's clocks showed at {@code pastNanos}, a value of the loop's clock. */
     long findLatestMillis(long pastNanos) {
         return NANOSECONDS.toMillis(sampleByNodeId.values().stream()
-                .mapToLong(sample -> Math.max(sample.feedClockNanos(), sample.wallTimeNanos()) + pastNanos - sample.receivedNanos())
+                .mapToLong(sample ->
+                        Math.max(sample.feedClockNanos(), sample.wallTimeNanos()) + pastNanos - sample.receivedNanos())
                 .max()
                 .orElse(0));
     }

@@ -58,7 +58,9 @@ final class Shipper {
         void onConfirmed();
 
         /** The frame has left the heap, and must be shipped again. That never happens to a gap. */
-        default void onDropped() { throw new IllegalStateException("a gap was dropped"); }
+        default void onDropped() {
+            throw new IllegalStateException("a gap was dropped");
+        }
     }
 
     private record Entry(Frame frame, Owner owner) {}

@@ -25,9 +25,9 @@ final class SpoolFiles {
     private static final long GAPS_ID = 0;
 
     /** Less than the time that a coordinator takes to restart. */
-private static final long CLOCK_TOLERANCE_MILLIS = 200;
+    private static final long CLOCK_TOLERANCE_MILLIS = 200;
 
-private enum Age {
+    private enum Age {
         NEW,
         /** It has been closed since the previous tick. */
         CLOSED,
@@ -67,7 +67,7 @@ private enum Age {
     private final EventLoop loop;
     private final Spool spool;
     private final Shipper shipper;
-private final FeedClock clock;
+    private final FeedClock clock;
     private final LongAdder gapCounter;
     private final Map<Long, SpoolFile> fileById = new LinkedHashMap<>();
     private @Nullable SpoolFile activeFile;
@@ -77,7 +77,7 @@ private final FeedClock clock;
     SpoolFiles(NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock) {
         this.loop = context.loop();
         this.spool = spool;
-this.clock = clock;
+        this.clock = clock;
         this.shipper = new Shipper(context, writer, clock, this::replayNextFile);
         gapCounter = context.metrics().getCounter("decision_log_gaps_total");
         Spool.Leftovers leftovers = spool.getLeftovers();
@@ -143,7 +143,10 @@ this.clock = clock;
             // If this coordinator's clock is behind, the gap has ended before the lost records.
             long latestMillis = clock.findLatestMillis(nowNanos);
             if (latestMillis > nowMillis + CLOCK_TOLERANCE_MILLIS) {
-                shipFrame(Frame.ofGap(DecisionCodec.encodeGap(from, Instant.ofEpochMilli(latestMillis + CLOCK_TOLERANCE_MILLIS), reason)), gaps);
+                shipFrame(
+                        Frame.ofGap(DecisionCodec.encodeGap(
+                                from, Instant.ofEpochMilli(latestMillis + CLOCK_TOLERANCE_MILLIS), reason)),
+                        gaps);
             }
             gaps.onConfirmed();
         });

@@ -180,7 +180,8 @@ class DecisionLogTest {
         cluster.spoolFiles.losePower();
         cluster.clockOffsetMillis = -60_000;
 
-        assertThat(cluster.startCoordinator().readFeed(null).gaps()).anyMatch(gap -> !gap.to().isBefore(time));
+        assertThat(cluster.startCoordinator().readFeed(null).gaps())
+                .anyMatch(gap -> !gap.to().isBefore(time));
     }
 
     @Test

@@ -83,8 +83,8 @@ final class TestCluster {
     Topology topology;
     /** What the coordinator's first pin returns. */
     long ruleVersion;
-/** The error of the wall clock of the coordinators that start from now on. */
-long clockOffsetMillis;
+    /** The error of the wall clock of the coordinators that start from now on. */
+    long clockOffsetMillis;
 
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
     private List<Component> components = List.of();
@@ -135,7 +135,7 @@ long clockOffsetMillis;
             coordinator.crash();
         }
         coordinator = network.addNode(COORDINATOR_ID);
-coordinator.getLoop().stepWallClock(clockOffsetMillis);
+        coordinator.getLoop().stepWallClock(clockOffsetMillis);
         NodeContext context = coordinator.getContext();
         TopologyPinner pinner = onPinned -> context.loop().execute(onPinned);
         writer = new QuorumWriter(context, pinner);

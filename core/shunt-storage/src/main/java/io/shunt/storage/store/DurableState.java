@@ -41,7 +41,7 @@ public final class DurableState {
     long feedLeaseNanos;
 
     long feedGeneration;
-long savedFeedLeaseNanos;
+    long savedFeedLeaseNanos;
     /** The lease that the previous process left. */
     long restoredFeedLeaseNanos;
 
@@ -64,7 +64,7 @@ long savedFeedLeaseNanos;
         for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
             watermark.merge(copy);
             manifest.merge(copy);
-feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
+            feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
             restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
             feedLeaseNanos = Math.max(feedLeaseNanos, restoredFeedLeaseNanos);
             for (GroupState group : copy.getGroupsList()) {

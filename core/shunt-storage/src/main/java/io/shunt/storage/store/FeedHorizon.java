@@ -62,8 +62,8 @@ public final class FeedHorizon {
             state.restoredFeedLeaseNanos = 0;
             state.savedFeedLeaseNanos = 0;
             state.feedLeaseNanos = horizonNanos;
-// A peer may have had resets that this node has missed, and the time exceeds those too.
-state.feedGeneration = Math.max(state.feedGeneration + 1, loop.wallTimeMillis());
+            // A peer may have had resets that this node has missed, and the time exceeds those too.
+            state.feedGeneration = Math.max(state.feedGeneration + 1, loop.wallTimeMillis());
             state.markDirty();
         }
         recordRow(feedNanos);

@@ -134,7 +134,7 @@ final class FeedPoll {
         long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
         if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
             rewindGroup(group);
-fromNanos = 0;
+            fromNanos = 0;
         }
         if (fromNanos >= closedNanos) {
             caughtUpCount++;
@@ -165,7 +165,8 @@ fromNanos = 0;
 
     /** Returns whether the group has accepted rows behind the cursor, which then starts again. */
     private boolean rewindAfterReset(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        long generation = pages.stream().mapToLong(HistoryPage::getFeedGeneration).max().orElseThrow();
+        long generation =
+                pages.stream().mapToLong(HistoryPage::getFeedGeneration).max().orElseThrow();
         if (generation <= cursor.getGenerationByGroupIdOrDefault(group.getId(), 0)) {
             return false;
         }
@@ -178,7 +179,11 @@ fromNanos = 0;
 
     private void rewindGroup(ReplicaGroup group) {
         cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
-        addGap(GroupReader.formatName(group), null, null, "the clocks were wrong, so the feed starts again at the oldest record");
+        addGap(
+                GroupReader.formatName(group),
+                null,
+                null,
+                "the clocks were wrong, so the feed starts again at the oldest record");
     }
 
     /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
