@@ -42,6 +42,8 @@ One run each on 32 cores, with `cgroup` limits, no reuse, shortened warm-ups and
 | `overload`, in its burst | 2.0%; 84% | Every error was prompt, and nothing missed after the burst |
 | `rack-stampede` over plain HTTP, 62 s | 9.1%; 91% | Nodes and load used 27 cores, and queries missed from the first second, before any fault |
 
+A report of P6 violations on `screens-only` at 20,000 scans/s, on contended cores, did not recur. Two runs of the earlier code on four and two cores missed 90% and 99.6% of their screens, with the load generator 400 and 750 ms late, and had no violation.
+
 ## What failed
 
 - **Keeping parts off loops above a load of 0.9.** On `sweep-rate-500`, whose loops are 0.72 busy, the parts of a paused loop then had nowhere to go, and 1% of sweeps missed. Parts now avoid only a loop that sheds.

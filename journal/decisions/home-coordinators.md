@@ -33,6 +33,8 @@ All are simulated, one seed each, with `--costs high`, a lag of 200 ms and 4 s o
 | `zone-loss`, calibrated costs, reuse on, 45 s | | | 0; 0 |
 | `coordinator-loss`, calibrated costs, 45 s | | 1 screen; 0 | |
 
+With all changes, another seed and 10 s of load, `shard-workers-slow` and `coordinators-half-dead-quiet` each missed none of 199,754 screens and 961 sweeps. Reuse is off unless stated, and the runs after the first two columns have 2,000 rules instead of 20,000.
+
 **Homes alone did not end the collapse.** After losing half, the survivors are about 0.7 busy on average, and one that exceeded 1 still took the others with it, through hedges.
 
 ### The cost near capacity
