@@ -153,7 +153,7 @@ public final class Worker implements Component {
 
     @Override
     public void onTopology(Topology topology) {
-        scorerExecutor.setActiveDigest(topology.getState().getScorerDigest());
+        scorerExecutor.setActiveScorers(topology.getState());
     }
 
     @Override

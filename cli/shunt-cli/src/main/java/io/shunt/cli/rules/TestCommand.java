@@ -1,5 +1,9 @@
 package io.shunt.cli.rules;
 
+import java.util.Arrays;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.codec.ScanCodec;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.Conditions;
@@ -82,20 +86,20 @@ final class TestCommand implements Callable<Integer> {
         List<String> scorerNames = listScorerNames();
         RuleIndex index = RuleIndex.build(loadRules(scorerNames), scorerNames);
         try (ProcessSandbox sandbox = openSandbox()) {
-            printVerdicts(scans, index, createScorers(sandbox));
+            printVerdicts(scans, index, List.copyOf(createScorers(sandbox).values()), listOnDemandScorers(scorerNames));
         }
         return 0;
     }
 
-    private void printVerdicts(List<Scan> scans, RuleIndex index, Map<String, Scorer> scorers) {
+    private void printVerdicts(List<Scan> scans, RuleIndex index, List<Scorer> scorers, ScorerSet onDemandScorers) {
         TextTable table = new TextTable("PARCEL", "STATION", "ID", "VERDICT");
         List<Verdict> verdicts = new ArrayList<>();
         for (Scan scan : scans) {
-            Match match = index.match(
-                    scan,
-                    scorers.values().stream()
-                            .mapToInt(scorer -> scorer.score(scan))
-                            .toArray());
+            ScorerDemand demand = index.findDemand(ScanCodec.locateFields(ScanCodec.encode(scan)), onDemandScorers);
+ScorerSet unneededScorers = onDemandScorers.minus(demand.scorers());
+int[] scores = new int[scorers.size()];
+Arrays.setAll(scores, scorerIndex -> unneededScorers.contains(scorerIndex) ? 0 : scorers.get(scorerIndex).score(scan));
+Match match = index.match(scan, demand.maskScores(scores, onDemandScorers));
             table.addRow(scan.parcel(), scan.station(), scan.id(), ImpactPreview.formatMatch(match));
             verdicts.add(match.verdict());
         }
@@ -121,6 +125,14 @@ final class TestCommand implements Callable<Integer> {
         }
         names.addAll(fixedScores.keySet());
         return List.copyOf(names);
+    }
+
+    private ScorerSet listOnDemandScorers(List<String> scorerNames) throws IOException {
+        if (connection.getDirectory() == null) {
+            return ScorerSet.NONE;
+        }
+        List<ScorerConfig> configs = ClusterDirectory.open(connection.getDirectory()).getConfig().scorers();
+        return ScorerSet.ofNames(ScorerConfig.listOnDemandNames(configs), scorerNames);
     }
 
     /** Runs the scorer classes as a worker does. Returns null if there is none. */

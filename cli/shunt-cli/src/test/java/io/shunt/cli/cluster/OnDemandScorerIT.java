@@ -1,5 +1,7 @@
 package io.shunt.cli.cluster;
 
+import io.shunt.api.RuleMode;
+import io.shunt.api.ResultRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
@@ -36,8 +38,10 @@ class OnDemandScorerIT {
     private static final ScorerConfig RISK = ScorerConfig.createStandIn("risk", 0);
     private static final ScorerConfig IMAGE = ScorerConfig.createStandIn("image", 0);
 
-    @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(
+    private static final Rule SHADOW_RULE = new Rule("trial", Action.BLOCK, "", Conditions.builder().keyword("books").scorer("image").minScore(0).build()).withMode(RuleMode.SHADOW);
+
+@RegisterExtension
+static final TestCluster CLUSTER = new TestCluster(
             new ClusterSpec().setNodeCounts(1, 1, 0, 1, 1).setScorers(List.of(IMAGE, RISK)),
             TestCluster.WITHOUT_FAULTS);
 
@@ -49,10 +53,14 @@ class OnDemandScorerIT {
 
     @Test
     void reportsTheScoreOnlyForRowsThatNeedIt(@TempDir Path directory) throws IOException, InterruptedException {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("toys")));
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("toys"), SHADOW_RULE));
         assertThat(listScorerNames()).containsExactly(Set.of("image", "risk"), Set.of("image", "risk"));
 
-        activateOnDemand();
+        assertThat(screenScans().getLast().shadowRuleIds()).containsExactly("trial");
+
+activateOnDemand();
+
+assertThat(screenScans().getLast().shadowRuleIds()).isEmpty();
 
         assertThat(listScorerNames()).containsExactly(Set.of("image", "risk"), Set.of("risk"));
         String json = scans.stream()
@@ -67,7 +75,10 @@ class OnDemandScorerIT {
                         .output())
                 .contains("order of Score(image): join_first");
 
-        // The recall needs the score of the toys for their earlier verdict, but lists it only for the books.
+        assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output()).contains("check").doesNotContain("trial");
+TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("decisions", "books").output()).containsPattern("scores=\\{risk=\\d+}"));
+
+// The recall needs the score of the toys for their earlier verdict, but lists it only for the books.
         TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("books")));
         assertThat(post("/v1/recall", "{\"deadline_ms\": 10000, \"since_version\": 1, \"ignore_scorer_change\": true}"))
                 .containsPattern("\"toys\",\"verdict\":\"clear\"[^{]*\\{\"risk\":\\d+}")
@@ -90,9 +101,11 @@ class OnDemandScorerIT {
     }
 
     private List<Set<String>> listScorerNames() {
-        return CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT)).join().result().rows().stream()
-                .map(row -> row.scores().keySet())
-                .toList();
+        return screenScans().stream().map(row -> row.scores().keySet()).toList();
+    }
+
+    private List<ResultRow> screenScans() {
+        return CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT)).join().result().rows();
     }
 
     private static String post(String path, String body) throws IOException, InterruptedException {

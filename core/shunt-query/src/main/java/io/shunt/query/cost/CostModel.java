@@ -1,5 +1,6 @@
 package io.shunt.query.cost;
 
+import java.util.function.ToLongFunction;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.query.plan.Site;
@@ -63,20 +64,21 @@ public final class CostModel {
         intakePool.refresh();
         joinPool.refresh();
         for (int index = 0; index < scorers.size(); index++) {
-            long waitNanos = computeMedianWaitNanos(index);
+            long waitNanos = computeMedian(index, ScorerStatistics::getWaitNanos);
             // A worker's window covers a shorter wait.
-            scorers.get(index).setWaitNanos(2 * waitNanos > config.maxBatchNanos ? waitNanos : 0);
+            boolean isLong = 2 * waitNanos > config.maxBatchNanos;
+scorers.get(index).setWaitNanos(isLong ? waitNanos : 0, isLong ? computeMedian(index, ScorerStatistics::getRowWaitNanos) : 0);
         }
     }
 
-    private long computeMedianWaitNanos(int scorerIndex) {
-        long[] waitNanos = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
+    private long computeMedian(int scorerIndex, ToLongFunction<ScorerStatistics> getValue) {
+long[] values = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
                 .flatMap(node -> node.getLoad().getScorersList().stream())
                 .filter(statistics -> statistics.getScorerIndex() == scorerIndex)
-                .mapToLong(ScorerStatistics::getWaitNanos)
+                .mapToLong(getValue)
                 .sorted()
                 .toArray();
-        return waitNanos.length == 0 ? 0 : waitNanos[(waitNanos.length - 1) / 2];
+        return values.length == 0 ? 0 : values[(values.length - 1) / 2];
     }
 
     /** Sets the scorers of the queries to come, for predictions that concern a whole lane. */

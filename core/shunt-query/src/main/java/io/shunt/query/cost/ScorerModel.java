@@ -14,6 +14,7 @@ public final class ScorerModel {
     private double sweepNeededShare;
     private double neededShare;
     private long waitNanos;
+private long rowWaitNanos;
     private long unneededFailureEndNanos = Long.MIN_VALUE;
 
     public RowCostModel getCosts() {
@@ -25,8 +26,14 @@ public final class ScorerModel {
         return waitNanos;
     }
 
-    void setWaitNanos(long newWaitNanos) {
+    /** Returns for how long one row takes all of this scorer's concurrency on a worker, or 0 if its wait is short. */
+    long getRowWaitNanos() {
+        return rowWaitNanos;
+    }
+
+    void setWaitNanos(long newWaitNanos, long newRowWaitNanos) {
         waitNanos = newWaitNanos;
+        rowWaitNanos = newRowWaitNanos;
     }
 
     /** Records whether a row needs this {@code on_demand} scorer. */

@@ -120,12 +120,16 @@ final class ShapeEstimator {
             return Cost.ZERO;
         }
         double scoreNanos = 0;
+double occupiedNanos = 0;
         for (int scorerIndex : fragment.scorers().indexes()) {
             // After a join, each scorer runs only on the rows that need it.
             double callShare = fragment.rowShare() == 1
                     ? 1
                     : getEstimate(Statistic.ofNeededShare(scorerIndex)) / fragment.rowShare();
-            scoreNanos += callShare * model.getScorer(scorerIndex).getCosts().getMeanCpuNanos();
+            ScorerModel scorer = model.getScorer(scorerIndex);
+scoreNanos += callShare * scorer.getCosts().getMeanCpuNanos();
+// A scorer that waits has limited concurrency, so an unneeded call delays others although it takes no CPU time.
+occupiedNanos += callShare * scorer.getRowWaitNanos();
         }
         var rowWork =
                 new Work(scoreNanos, fragment.joins() ? model.getJoinCosts().getMeanCpuNanos() : 0);
@@ -147,7 +151,7 @@ final class ShapeEstimator {
                 : 0;
         double latencyNanos = waitNanos + batchRowCount * rowNanos;
         double totalNanos = computeUrgency(latencyNanos) * latencyNanos / batchRowCount
-                + price * (rowNanos + pool.predictRunNanos(new Work(0, shippingNanos)));
+                + price * (rowNanos + occupiedNanos + pool.predictRunNanos(new Work(0, shippingNanos)));
         return new Cost(rowWork.getTotalNanos() + shippingNanos, waitNanos / batchRowCount, bytes, totalNanos)
                 .multiply(fragment.rowShare());
     }

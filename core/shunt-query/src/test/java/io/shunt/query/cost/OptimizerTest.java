@@ -123,6 +123,17 @@ class OptimizerTest {
     }
 
     @Test
+    void countsTheConcurrencyOfAScorerThatWaits() {
+        addImageScorer(1_000, 0.5);
+        model.getScorer(2).setWaitNanos(10 * MILLISECOND, 0);
+        assertThat(optimize(null).shape().scorersBeforeJoin().contains(2)).isTrue();
+
+        model.getScorer(2).setWaitNanos(10 * MILLISECOND, 10 * MILLISECOND / 4);
+
+        assertThat(optimize(null).shape().scorersBeforeJoin().contains(2)).isFalse();
+    }
+
+    @Test
     void staysExactlyWhileTheSelectivityIsInItsValidityRange() {
         addImageScorer(5_000_000, 1);
         PhysicalPlan scoreFirst = optimize(null);

@@ -1,5 +1,7 @@
 package io.shunt.worker.scoring;
 
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.ScorerSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -50,6 +52,7 @@ public final class ScorerExecutor {
     private long statisticsExpiryNanos = Long.MIN_VALUE;
     private long nextSequence;
     private long activeDigest;
+private ScorerSet onDemandScorers = ScorerSet.NONE;
 
     public ScorerExecutor(NodeContext context, ScorerSource source, double cpuCores, BatchObserver observer) {
         this.context = context;
@@ -57,26 +60,27 @@ public final class ScorerExecutor {
         this.cpuCores = cpuCores;
         this.observer = observer;
         context.metrics().registerGauge("scorer_overdue_calls", this::countOverdueCalls);
-        context.metrics().registerGauge("scorer_broken", () -> isBroken() ? 1 : 0);
+        context.metrics().registerGauge("scorer_broken", () -> hasBrokenScorer(ScorerSet.NONE) ? 1 : 0);
     }
 
-    /** Returns whether this worker holds the active scorers, and they are not known to fail. */
+    /** Returns whether this worker holds the active scorers, and those that every row needs are not known to fail. */
     public boolean canScore() {
-        return source.findScorers(activeDigest) != null && !isBroken();
+        return source.findScorers(activeDigest) != null && !hasBrokenScorer(onDemandScorers);
     }
 
-    private boolean isBroken() {
+    private boolean hasBrokenScorer(ScorerSet ignoredScorers) {
         for (Map.Entry<QueueKey, ScorerQueue> entry : queueByKey.entrySet()) {
             if (entry.getKey().scorerDigest() == activeDigest
-                    && entry.getValue().isBroken()) {
+                    && !ignoredScorers.contains(entry.getKey().scorerIndex()) && entry.getValue().isBroken()) {
                 return true;
             }
         }
         return false;
     }
 
-    public void setActiveDigest(long digest) {
-        activeDigest = digest;
+    public void setActiveScorers(ClusterState state) {
+activeDigest = state.getScorerDigest();
+onDemandScorers = ScorerSet.ofNames(state.getOnDemandScorerNamesList(), state.getScorerNamesList());
     }
 
     /** Describes each active scorer that has been asked for a row. */

@@ -178,7 +178,7 @@ final class ScorerProfile {
         return ScorerStatistics.newBuilder()
                 .setScorerIndex(scorerIndex)
                 .setRowCpuNanos((long) meanRowCpuNanos)
-                .setWaitNanos(tailWaitNanos)
+                .setWaitNanos(tailWaitNanos).setRowWaitNanos((long) (tailWaitNanos * computeCapacityShare(1)))
                 .setFailureShare((float) failureShare)
                 .build();
     }

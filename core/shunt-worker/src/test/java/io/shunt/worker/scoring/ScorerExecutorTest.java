@@ -1,5 +1,6 @@
 package io.shunt.worker.scoring;
 
+import io.shunt.protocol.wire.ClusterState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +40,7 @@ class ScorerExecutorTest {
             LoadedScorer.createInWorker(
                     "scripted", new ScorerAdapter(this::scoreByParcel), new ScorerLimits(2, 1), processor));
     private final List<String> scriptedParcels = new ArrayList<>();
+private boolean isScriptedScorerBroken;
     private final ScorerExecutor executor = new ScorerExecutor(node.getContext(), _ -> scorers, 1, (_, _, _) -> {});
 
     @Test
@@ -62,6 +64,19 @@ class ScorerExecutorTest {
         assertThat(node.getContext().metrics().takeSnapshot())
                 .containsEntry("scorer_wall_nanos_total{scorer=\"remote\"}", 80e6)
                 .containsEntry("scorer_row_failures_total{scorer=\"strict\"}", 8.0);
+    }
+
+    /** Otherwise every coordinator would report unready, although most screens can be answered. */
+    @Test
+    void canScoreWhileOnlyAnOnDemandScorerIsBroken() {
+        ClusterState.Builder state = ClusterState.newBuilder().addAllScorerNames(List.of("remote", "strict", "local", "scripted"));
+        isScriptedScorerBroken = true;
+        assertThat(scoreRow("fast", 3)).containsExactly("BROKEN in scorer 3");
+
+        executor.setActiveScorers(state.build());
+        assertThat(executor.canScore()).isFalse();
+        executor.setActiveScorers(state.addOnDemandScorerNames("scripted").build());
+        assertThat(executor.canScore()).isTrue();
     }
 
     @Test
@@ -90,7 +105,7 @@ class ScorerExecutorTest {
     private int scoreByParcel(Scan scan) {
         boolean isFirstCall = !scriptedParcels.contains(scan.parcel());
         scriptedParcels.add(scan.parcel());
-        switch (scan.parcel()) {
+        switch (isScriptedScorerBroken ? "throws" : scan.parcel()) {
             case "slow" -> processor.sleep(60_000_000);
             case "blocks once" -> processor.sleep(isFirstCall ? 10_000_000_000L : 0);
             case "throws" -> throw new IllegalStateException("injected");
