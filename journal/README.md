@@ -56,6 +56,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Pins in a fleet of hundreds of coordinators](decisions/pin-relay.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [The second query engine](decisions/query-engine.md)
+- [A physical plan, and `on_demand` scorers](decisions/physical-plan.md)
 - [Ratis 3.3.1 against the Raft paper](decisions/ratis-review.md)
 - [Real machines](decisions/real-machines.md)
 - [Recall](decisions/recall.md)

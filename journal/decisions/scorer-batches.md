@@ -36,6 +36,8 @@ An undeclared pool remains worse than a declared one. A limit that follows the l
 ## What remains
 
 `BLOCKED_CALL_LAG_NANOS` stays. After a stall it selects which calls are suspected; suspecting all of them would send every sound row in the process to isolation.
+That was tried: `answersOtherQueriesWhileOneQueryHarmsEverySharedProcess` then fails. The protocol tells when each call started, and not which one holds a lock.
+Suspecting only the first call passes on the virtual clock, where racing calls start at the same instant, but on real threads the first to start need not win the lock.
 
 The known issues about many crashing rows follow from the promise that no sound row is blamed: a row must end a process alone, twice, and each costs a start.
 A sound row that runs at a crash could be spared its wait only by a third idle JVM for each scorer.
