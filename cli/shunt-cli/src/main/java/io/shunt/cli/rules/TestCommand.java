@@ -1,9 +1,5 @@
 package io.shunt.cli.rules;
 
-import java.util.Arrays;
-import io.shunt.protocol.ScorerDemand;
-import io.shunt.protocol.ScorerSet;
-import io.shunt.protocol.codec.ScanCodec;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.Conditions;
@@ -21,6 +17,9 @@ import io.shunt.node.ScorerDigests;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.sandbox.ProcessSandbox;
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.rulefile.RuleFile;
 import io.shunt.rules.RuleIndex;
 import io.shunt.worker.StandInScorer;
@@ -29,6 +28,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -96,10 +96,14 @@ final class TestCommand implements Callable<Integer> {
         List<Verdict> verdicts = new ArrayList<>();
         for (Scan scan : scans) {
             ScorerDemand demand = index.findDemand(ScanCodec.locateFields(ScanCodec.encode(scan)), onDemandScorers);
-ScorerSet unneededScorers = onDemandScorers.minus(demand.scorers());
-int[] scores = new int[scorers.size()];
-Arrays.setAll(scores, scorerIndex -> unneededScorers.contains(scorerIndex) ? 0 : scorers.get(scorerIndex).score(scan));
-Match match = index.match(scan, demand.maskScores(scores, onDemandScorers));
+            ScorerSet unneededScorers = onDemandScorers.minus(demand.scorers());
+            int[] scores = new int[scorers.size()];
+            Arrays.setAll(
+                    scores,
+                    scorerIndex -> unneededScorers.contains(scorerIndex)
+                            ? 0
+                            : scorers.get(scorerIndex).score(scan));
+            Match match = index.match(scan, demand.maskScores(scores, onDemandScorers));
             table.addRow(scan.parcel(), scan.station(), scan.id(), ImpactPreview.formatMatch(match));
             verdicts.add(match.verdict());
         }
@@ -131,7 +135,8 @@ Match match = index.match(scan, demand.maskScores(scores, onDemandScorers));
         if (connection.getDirectory() == null) {
             return ScorerSet.NONE;
         }
-        List<ScorerConfig> configs = ClusterDirectory.open(connection.getDirectory()).getConfig().scorers();
+        List<ScorerConfig> configs =
+                ClusterDirectory.open(connection.getDirectory()).getConfig().scorers();
         return ScorerSet.ofNames(ScorerConfig.listOnDemandNames(configs), scorerNames);
     }
 

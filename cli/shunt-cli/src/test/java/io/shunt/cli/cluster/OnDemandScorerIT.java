@@ -1,12 +1,12 @@
 package io.shunt.cli.cluster;
 
-import io.shunt.api.RuleMode;
-import io.shunt.api.ResultRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.ResultRow;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
@@ -38,10 +38,19 @@ class OnDemandScorerIT {
     private static final ScorerConfig RISK = ScorerConfig.createStandIn("risk", 0);
     private static final ScorerConfig IMAGE = ScorerConfig.createStandIn("image", 0);
 
-    private static final Rule SHADOW_RULE = new Rule("trial", Action.BLOCK, "", Conditions.builder().keyword("books").scorer("image").minScore(0).build()).withMode(RuleMode.SHADOW);
+    private static final Rule SHADOW_RULE = new Rule(
+                    "trial",
+                    Action.BLOCK,
+                    "",
+                    Conditions.builder()
+                            .keyword("books")
+                            .scorer("image")
+                            .minScore(0)
+                            .build())
+            .withMode(RuleMode.SHADOW);
 
-@RegisterExtension
-static final TestCluster CLUSTER = new TestCluster(
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(
             new ClusterSpec().setNodeCounts(1, 1, 0, 1, 1).setScorers(List.of(IMAGE, RISK)),
             TestCluster.WITHOUT_FAULTS);
 
@@ -58,9 +67,9 @@ static final TestCluster CLUSTER = new TestCluster(
 
         assertThat(screenScans().getLast().shadowRuleIds()).containsExactly("trial");
 
-activateOnDemand();
+        activateOnDemand();
 
-assertThat(screenScans().getLast().shadowRuleIds()).isEmpty();
+        assertThat(screenScans().getLast().shadowRuleIds()).isEmpty();
 
         assertThat(listScorerNames()).containsExactly(Set.of("image", "risk"), Set.of("risk"));
         String json = scans.stream()
@@ -75,10 +84,13 @@ assertThat(screenScans().getLast().shadowRuleIds()).isEmpty();
                         .output())
                 .contains("order of Score(image): join_first");
 
-        assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output()).contains("check").doesNotContain("trial");
-TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("decisions", "books").output()).containsPattern("scores=\\{risk=\\d+}"));
+        assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output())
+                .contains("check")
+                .doesNotContain("trial");
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("decisions", "books").output()).containsPattern("scores=\\{risk=\\d+}"));
 
-// The recall needs the score of the toys for their earlier verdict, but lists it only for the books.
+        // The recall needs the score of the toys for their earlier verdict, but lists it only for the books.
         TestCluster.publishRules(CLUSTER.getClient(), List.of(createRule("books")));
         assertThat(post("/v1/recall", "{\"deadline_ms\": 10000, \"since_version\": 1, \"ignore_scorer_change\": true}"))
                 .containsPattern("\"toys\",\"verdict\":\"clear\"[^{]*\\{\"risk\":\\d+}")
@@ -105,7 +117,11 @@ TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("decisions", "books")
     }
 
     private List<ResultRow> screenScans() {
-        return CLUSTER.getClient().screen(new ScreenRequest(scans, TestCluster.TIMEOUT)).join().result().rows();
+        return CLUSTER.getClient()
+                .screen(new ScreenRequest(scans, TestCluster.TIMEOUT))
+                .join()
+                .result()
+                .rows();
     }
 
     private static String post(String path, String body) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package io.shunt.query.cost;
 
-import java.util.function.ToLongFunction;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.query.plan.Site;
@@ -8,6 +7,7 @@ import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -67,12 +67,15 @@ public final class CostModel {
             long waitNanos = computeMedian(index, ScorerStatistics::getWaitNanos);
             // A worker's window covers a shorter wait.
             boolean isLong = 2 * waitNanos > config.maxBatchNanos;
-scorers.get(index).setWaitNanos(isLong ? waitNanos : 0, isLong ? computeMedian(index, ScorerStatistics::getRowWaitNanos) : 0);
+            scorers.get(index)
+                    .setWaitNanos(
+                            isLong ? waitNanos : 0,
+                            isLong ? computeMedian(index, ScorerStatistics::getRowWaitNanos) : 0);
         }
     }
 
     private long computeMedian(int scorerIndex, ToLongFunction<ScorerStatistics> getValue) {
-long[] values = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
+        long[] values = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
                 .flatMap(node -> node.getLoad().getScorersList().stream())
                 .filter(statistics -> statistics.getScorerIndex() == scorerIndex)
                 .mapToLong(getValue)

@@ -14,7 +14,7 @@ public final class ScorerModel {
     private double sweepNeededShare;
     private double neededShare;
     private long waitNanos;
-private long rowWaitNanos;
+    private long rowWaitNanos;
     private long unneededFailureEndNanos = Long.MIN_VALUE;
 
     public RowCostModel getCosts() {

@@ -120,16 +120,17 @@ final class ShapeEstimator {
             return Cost.ZERO;
         }
         double scoreNanos = 0;
-double occupiedNanos = 0;
+        double occupiedNanos = 0;
         for (int scorerIndex : fragment.scorers().indexes()) {
             // After a join, each scorer runs only on the rows that need it.
             double callShare = fragment.rowShare() == 1
                     ? 1
                     : getEstimate(Statistic.ofNeededShare(scorerIndex)) / fragment.rowShare();
             ScorerModel scorer = model.getScorer(scorerIndex);
-scoreNanos += callShare * scorer.getCosts().getMeanCpuNanos();
-// A scorer that waits has limited concurrency, so an unneeded call delays others although it takes no CPU time.
-occupiedNanos += callShare * scorer.getRowWaitNanos();
+            scoreNanos += callShare * scorer.getCosts().getMeanCpuNanos();
+            // A scorer that waits has limited concurrency, so an unneeded call delays others although it takes no CPU
+            // time.
+            occupiedNanos += callShare * scorer.getRowWaitNanos();
         }
         var rowWork =
                 new Work(scoreNanos, fragment.joins() ? model.getJoinCosts().getMeanCpuNanos() : 0);

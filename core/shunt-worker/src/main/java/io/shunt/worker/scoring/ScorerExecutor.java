@@ -1,14 +1,14 @@
 package io.shunt.worker.scoring;
 
-import io.shunt.protocol.wire.ClusterState;
-import io.shunt.protocol.ScorerSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScoreStage;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.RowSuspicion;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScorerStatistics;
@@ -52,7 +52,7 @@ public final class ScorerExecutor {
     private long statisticsExpiryNanos = Long.MIN_VALUE;
     private long nextSequence;
     private long activeDigest;
-private ScorerSet onDemandScorers = ScorerSet.NONE;
+    private ScorerSet onDemandScorers = ScorerSet.NONE;
 
     public ScorerExecutor(NodeContext context, ScorerSource source, double cpuCores, BatchObserver observer) {
         this.context = context;
@@ -71,7 +71,8 @@ private ScorerSet onDemandScorers = ScorerSet.NONE;
     private boolean hasBrokenScorer(ScorerSet ignoredScorers) {
         for (Map.Entry<QueueKey, ScorerQueue> entry : queueByKey.entrySet()) {
             if (entry.getKey().scorerDigest() == activeDigest
-                    && !ignoredScorers.contains(entry.getKey().scorerIndex()) && entry.getValue().isBroken()) {
+                    && !ignoredScorers.contains(entry.getKey().scorerIndex())
+                    && entry.getValue().isBroken()) {
                 return true;
             }
         }
@@ -79,8 +80,8 @@ private ScorerSet onDemandScorers = ScorerSet.NONE;
     }
 
     public void setActiveScorers(ClusterState state) {
-activeDigest = state.getScorerDigest();
-onDemandScorers = ScorerSet.ofNames(state.getOnDemandScorerNamesList(), state.getScorerNamesList());
+        activeDigest = state.getScorerDigest();
+        onDemandScorers = ScorerSet.ofNames(state.getOnDemandScorerNamesList(), state.getScorerNamesList());
     }
 
     /** Describes each active scorer that has been asked for a row. */

@@ -178,7 +178,8 @@ final class ScorerProfile {
         return ScorerStatistics.newBuilder()
                 .setScorerIndex(scorerIndex)
                 .setRowCpuNanos((long) meanRowCpuNanos)
-                .setWaitNanos(tailWaitNanos).setRowWaitNanos((long) (tailWaitNanos * computeCapacityShare(1)))
+                .setWaitNanos(tailWaitNanos)
+                .setRowWaitNanos((long) (tailWaitNanos * computeCapacityShare(1)))
                 .setFailureShare((float) failureShare)
                 .build();
     }

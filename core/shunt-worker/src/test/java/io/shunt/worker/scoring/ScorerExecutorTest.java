@@ -1,6 +1,5 @@
 package io.shunt.worker.scoring;
 
-import io.shunt.protocol.wire.ClusterState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.shunt.api.Scorer;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.testkit.SimulatedNetwork;
@@ -40,7 +40,7 @@ class ScorerExecutorTest {
             LoadedScorer.createInWorker(
                     "scripted", new ScorerAdapter(this::scoreByParcel), new ScorerLimits(2, 1), processor));
     private final List<String> scriptedParcels = new ArrayList<>();
-private boolean isScriptedScorerBroken;
+    private boolean isScriptedScorerBroken;
     private final ScorerExecutor executor = new ScorerExecutor(node.getContext(), _ -> scorers, 1, (_, _, _) -> {});
 
     @Test
@@ -69,7 +69,8 @@ private boolean isScriptedScorerBroken;
     /** Otherwise every coordinator would report unready, although most screens can be answered. */
     @Test
     void canScoreWhileOnlyAnOnDemandScorerIsBroken() {
-        ClusterState.Builder state = ClusterState.newBuilder().addAllScorerNames(List.of("remote", "strict", "local", "scripted"));
+        ClusterState.Builder state =
+                ClusterState.newBuilder().addAllScorerNames(List.of("remote", "strict", "local", "scripted"));
         isScriptedScorerBroken = true;
         assertThat(scoreRow("fast", 3)).containsExactly("BROKEN in scorer 3");
 

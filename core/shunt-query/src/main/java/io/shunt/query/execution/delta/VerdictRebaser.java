@@ -157,15 +157,16 @@ public final class VerdictRebaser {
                         deltaBytes = delta.reservedBytes();
                         runStep(() -> onDelta(delta));
                     },
-                    _ -> runStep(() -> pipeline.rejoinRows(deltas.nanoTime())));
+                    _ -> runStep(() -> pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime())));
         }
 
         private void onDelta(DeltaService.Delta delta) {
             double joinCount = staleCohorts.stream()
                     .mapToDouble(cohort -> cohort.rowCount * computeShare(delta, cohort))
                     .sum();
-            if (pipeline.predictLocalJoinNanos(joinCount) > pipeline.predictRejoinNanos()) {
-                pipeline.rejoinRows(deltas.nanoTime());
+            if (pipeline.getVersionSwitch().predictLocalJoinNanos(joinCount)
+                    > pipeline.getVersionSwitch().predictRejoinNanos()) {
+                pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime());
             } else {
                 startBatch(delta);
             }
@@ -246,7 +247,7 @@ public final class VerdictRebaser {
             for (Change change : changes) {
                 if (change.match() == null) {
                     change.cohort().rowIndexes[change.position()] = RELEASED_INDEX;
-                    pipeline.rejoinRow(change.row().index, ScorerSet.NONE, deltas.nanoTime());
+                    pipeline.getVersionSwitch().rejoinRow(change.row().index, ScorerSet.NONE, deltas.nanoTime());
                 } else {
                     pipeline.getCommitter().setMatch(change.row(), change.match());
                     pipeline.getLedger().saveVerdict(change.row());

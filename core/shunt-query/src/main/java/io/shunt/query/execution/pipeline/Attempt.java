@@ -1,14 +1,19 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.query.replan.Revision;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One query's rows in one task. */
 public final class Attempt {
+    private static final int MAX_MOVE_COUNT = 24;
     public final RowPipeline pipeline;
     public final WorkerTask task;
     final Snapshot snapshot;
@@ -47,6 +52,26 @@ public final class Attempt {
         rows.add(row);
         history.addRow(row);
         history.estimatedCpuNanos += (long) workNanos;
+    }
+
+    /** Queues exactly the rows that this attempt owns again. */
+    void replace(Revision revision, long nowNanos) {
+        List<Row> ownedRows = rows.stream().filter(row -> row.isOwnedBy(this)).toList();
+        if (ownedRows.isEmpty()) {
+            return;
+        }
+        if (moveCount == MAX_MOVE_COUNT) {
+            throw new ShuntException(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "cause=%s: %s, after move_count=%d"
+                            .formatted(revision.getTrigger().getLabel(), revision.getReason(), MAX_MOVE_COUNT));
+        }
+        pipeline.getAdaptivePlan().recordMove(revision, history, nowNanos);
+        ownedRows.forEach(row -> pipeline.getLedger().queueRow(row, this, nowNanos));
+        if (task.getEndNanos() >= 0) {
+            releaseRows();
+        }
+        pipeline.getLedger().checkCoverage();
     }
 
     /** The query's history retains this attempt after its task has ended, and must not retain the rows that it has passed on. */

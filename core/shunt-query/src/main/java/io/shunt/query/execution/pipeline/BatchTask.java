@@ -155,7 +155,7 @@ public final class BatchTask extends WorkerTask {
 
     @Override
     protected void onReplaced(Revision revision, long nowNanos) {
-        attempts.forEach(attempt -> attempt.pipeline.replaceAttempt(attempt, revision, nowNanos));
+        attempts.forEach(attempt -> attempt.pipeline.runStep(nowNanos, () -> attempt.replace(revision, nowNanos)));
     }
 
     @Override

@@ -25,7 +25,6 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.execution.trace.RequestTimeline;
 import io.shunt.query.plan.PhysicalPlan;
 import io.shunt.query.plan.Plan;
-import io.shunt.query.replan.Revision;
 import io.shunt.query.reuse.ResultReuse;
 import io.shunt.query.reuse.ReuseSession;
 import io.shunt.query.scoring.ScoreRecovery;
@@ -37,8 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of one {@link ScreenGroup}, or of one part of a sweep, through the stages of its plan. */
 public final class RowPipeline implements AdmissionController.Candidate {
-
-    private static final int MAX_MOVE_COUNT = 24;
 
     /** Orders pipelines that have the same deadline. */
     final long sequence;
@@ -220,84 +217,6 @@ public final class RowPipeline implements AdmissionController.Candidate {
         memory.reserve(bytes);
     }
 
-    /** Queues exactly the rows that {@code attempt} owns again. */
-    void replaceAttempt(Attempt attempt, Revision revision, long nowNanos) {
-        runStep(nowNanos, () -> {
-            List<Row> ownedRows =
-                    attempt.rows.stream().filter(row -> row.isOwnedBy(attempt)).toList();
-            if (ownedRows.isEmpty()) {
-                return;
-            }
-            if (attempt.moveCount == MAX_MOVE_COUNT) {
-                throw new ShuntException(
-                        ErrorCode.DEADLINE_EXCEEDED,
-                        "cause=%s: %s, after move_count=%d"
-                                .formatted(revision.getTrigger().getLabel(), revision.getReason(), MAX_MOVE_COUNT));
-            }
-            plan.recordMove(revision, attempt.history, nowNanos);
-            ownedRows.forEach(row -> ledger.queueRow(row, attempt, nowNanos));
-            if (attempt.task.getEndNanos() >= 0) {
-                attempt.releaseRows();
-            }
-            ledger.checkCoverage();
-        });
-    }
-
-    /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid. */
-    public void rebase(Plan newPlan, long nowNanos) {
-        plan.rebase(newPlan, nowNanos);
-        if (!newPlan.getSnapshot().onDemandScorers().isEmpty()) {
-            ledger.discardDemands(nowNanos);
-            scoreFailures.retryOnDemandFailures(nowNanos);
-            if (ledger.getUnfinishedCount() > 0) {
-                scheduler.getAdmission().add(this);
-            }
-        }
-        // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
-        // of a screen that a shared pipeline has already answered.
-        if (isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
-            rejoinRows(nowNanos);
-        } else {
-            rebaser.startPass();
-        }
-    }
-
-    /** Predicts the time in which the workers join all finished rows again. */
-    public double predictRejoinNanos() {
-        double rowCount = ledger.getRows().size() - ledger.getUnfinishedCount();
-        return scheduler.getAdmission().predictDrainNanos(rowCount)
-                + rowCount / scheduler.getConfig().maxBatchRowCount * scheduler.getConfig().exchangeCpuNanos;
-    }
-
-    /** Predicts the time that one thread takes for {@code joinCount} joins with the whole catalog. */
-    public double predictLocalJoinNanos(double joinCount) {
-        return joinCount * scheduler.getCostModel().getJoinCosts().getMeanCpuNanos();
-    }
-
-    /** Discards every verdict, including those that are being computed. */
-    public void rejoinRows(long nowNanos) {
-        rebaser.clear();
-        history.discardVerdicts();
-        ledger.discardVerdicts(nowNanos);
-        reuse.offerRowsAgain(stages.listQueuedRows());
-        ledger.checkCoverage();
-        if (!isFinished()) {
-            scheduler.getAdmission().add(this);
-        }
-    }
-
-    /**
-     * Has one joined row joined again, after it has been scored by {@code comparedScorers} too. The {@link VerdictRebaser} must
-     * have released it.
-     */
-    public void rejoinRow(int rowIndex, ScorerSet comparedScorers, long nowNanos) {
-        Row row = ledger.reopenRow(rowIndex);
-        row.comparedScorers = comparedScorers;
-        row.demand = null;
-        scheduler.getAdmission().add(this);
-        startRow(row, nowNanos);
-    }
-
     public void fail(Failure failure) {
         if (!closed) {
             close();
@@ -413,6 +332,11 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
     public VerdictRebaser getRebaser() {
         return rebaser;
+    }
+
+    /** It has no state, so a query that keeps its version creates none. */
+    public VersionSwitch getVersionSwitch() {
+        return new VersionSwitch(this, scheduler, stages);
     }
 
     @Override

@@ -342,8 +342,8 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
                     }
                     pass.isJoined = false;
                     pipeline.getRebaser().releaseRows(scorersByRowIndex.keySet());
-                    scorersByRowIndex.forEach(
-                            (rowIndex, scorers) -> pipeline.rejoinRow(rowIndex, scorers, deltas.nanoTime()));
+                    scorersByRowIndex.forEach((rowIndex, scorers) ->
+                            pipeline.getVersionSwitch().rejoinRow(rowIndex, scorers, deltas.nanoTime()));
                 }),
                 bindToPass(pipeline::fail));
     }

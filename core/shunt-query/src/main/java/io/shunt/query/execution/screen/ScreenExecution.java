@@ -145,7 +145,7 @@ public final class ScreenExecution extends QueryExecution {
         } else {
             if (!started.getPlan().equals(plan)
                     && !started.getPlan().getSnapshot().equals(plan.getSnapshot())) {
-                started.rebase(plan, nanoTime());
+                started.getVersionSwitch().rebase(plan, nanoTime());
             }
             onTick(nanoTime());
         }

@@ -116,7 +116,7 @@ final class PartExecution implements RowPipeline.Listener {
                 recall.rebase(plan.getSnapshot());
             }
             if (plan.getSnapshot().ruleVersion() > getJoinVersion()) {
-                pipeline.rebase(plan, nowNanos);
+                pipeline.getVersionSwitch().rebase(plan, nowNanos);
             }
         }
         if (pipeline.isFinished()) {
@@ -158,7 +158,9 @@ final class PartExecution implements RowPipeline.Listener {
                 && newest.scorerDigest() == plan.getSnapshot().scorerDigest()
                 && scan instanceof RecallScan recall
                 && recall.hasRowsToJoin()) {
-            pipeline.runStep(nowNanos, () -> pipeline.rebase(Planner.planPart(getQuery(), newest, topology), nowNanos));
+            pipeline.runStep(
+                    nowNanos,
+                    () -> pipeline.getVersionSwitch().rebase(Planner.planPart(getQuery(), newest, topology), nowNanos));
         }
     }
 

@@ -1,0 +1,74 @@
+package io.shunt.query.execution.pipeline;
+
+import io.shunt.protocol.ScorerSet;
+import io.shunt.query.plan.Plan;
+
+/** Moves a {@link RowPipeline} to a newer rule version, by joining its rows again or with the {@link VerdictRebaser}, whichever is cheaper. */
+public final class VersionSwitch {
+    private final RowPipeline pipeline;
+    private final RowScheduler scheduler;
+    private final PipelineStages stages;
+    private final RowLedger ledger;
+
+    VersionSwitch(RowPipeline pipeline, RowScheduler scheduler, PipelineStages stages) {
+        this.pipeline = pipeline;
+        this.scheduler = scheduler;
+        this.stages = stages;
+        this.ledger = pipeline.getLedger();
+    }
+
+    /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid. */
+    public void rebase(Plan newPlan, long nowNanos) {
+        pipeline.getAdaptivePlan().rebase(newPlan, nowNanos);
+        if (!newPlan.getSnapshot().onDemandScorers().isEmpty()) {
+            ledger.discardDemands(nowNanos);
+            pipeline.getScoreFailures().retryOnDemandFailures(nowNanos);
+            if (ledger.getUnfinishedCount() > 0) {
+                scheduler.getAdmission().add(pipeline);
+            }
+        }
+        // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
+        // of a screen that a shared pipeline has already answered.
+        if (pipeline.isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
+            rejoinRows(nowNanos);
+        } else {
+            pipeline.getRebaser().startPass();
+        }
+    }
+
+    /** Predicts the time in which the workers join all finished rows again. */
+    public double predictRejoinNanos() {
+        double rowCount = ledger.getRows().size() - ledger.getUnfinishedCount();
+        return scheduler.getAdmission().predictDrainNanos(rowCount)
+                + rowCount / scheduler.getConfig().maxBatchRowCount * scheduler.getConfig().exchangeCpuNanos;
+    }
+
+    /** Predicts the time that one thread takes for {@code joinCount} joins with the whole catalog. */
+    public double predictLocalJoinNanos(double joinCount) {
+        return joinCount * scheduler.getCostModel().getJoinCosts().getMeanCpuNanos();
+    }
+
+    /** Discards every verdict, including those that are being computed. */
+    public void rejoinRows(long nowNanos) {
+        pipeline.getRebaser().clear();
+        pipeline.getHistory().discardVerdicts();
+        ledger.discardVerdicts(nowNanos);
+        pipeline.getReuse().offerRowsAgain(stages.listQueuedRows());
+        ledger.checkCoverage();
+        if (!pipeline.isFinished()) {
+            scheduler.getAdmission().add(pipeline);
+        }
+    }
+
+    /**
+     * Has one joined row joined again, after it has been scored by {@code comparedScorers} too. The {@link VerdictRebaser} must
+     * have released it.
+     */
+    public void rejoinRow(int rowIndex, ScorerSet comparedScorers, long nowNanos) {
+        Row row = ledger.reopenRow(rowIndex);
+        row.comparedScorers = comparedScorers;
+        row.demand = null;
+        scheduler.getAdmission().add(pipeline);
+        pipeline.startRow(row, nowNanos);
+    }
+}
