@@ -82,7 +82,7 @@ class OnDemandScorerIT {
         Path scanFile = Files.writeString(directory.resolve("scans.json"), json);
         assertThat(CLUSTER.run("screen", scanFile.toString(), "--explain", "--deadline-ms", "10000")
                         .output())
-                .contains("order of Score(image): join_first");
+                .contains("order of Score(image): ", "join_first", "score_first");
 
         assertThat(CLUSTER.run("rules", "test", scanFile.toString()).output())
                 .contains("check")
