@@ -94,9 +94,9 @@ final class Oracle {
                 .collect(Collectors.toSet());
     }
 
-    /** Evaluates {@code row} wholly under {@code content} and each of its {@code count} predecessors, newest first. */
-    List<RuleMatcher.Match> listMatches(Row row, VersionContents.Content content, long count) {
-        return versions.listLineage(content, count).stream()
+    /** Evaluates {@code row} wholly under {@code content} and its predecessors back to {@code sinceVersion}, newest first. */
+    List<RuleMatcher.Match> listMatches(Row row, VersionContents.Content content, long sinceVersion) {
+        return versions.listLineage(content, sinceVersion).stream()
                 .map(earlier -> getMatch(row, earlier))
                 .toList();
     }

@@ -142,7 +142,7 @@ final class ResultCheck {
     }
 
     private List<RuleMatcher.Match> listRecalledMatches(Row row) {
-        return oracle.listMatches(row, content, result.ruleVersion() - query.getSinceVersion());
+        return oracle.listMatches(row, content, query.getSinceVersion());
     }
 
     /** Removes from {@code candidates} the row that {@code listed} stands for, and compares the two. */

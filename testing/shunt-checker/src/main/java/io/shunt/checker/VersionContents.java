@@ -39,10 +39,12 @@ final class VersionContents {
         long lastVersion = (acknowledged.isEmpty() ? 0 : acknowledged.lastKey()) + unknown.size();
 
         List<Branch> branches = List.of(new Branch(Map.of(), unknown, Long.MIN_VALUE, null));
+        long previousVersion = 0;
         for (long version = 1; version <= lastVersion; version++) {
             List<Branch> successors = new ArrayList<>();
             ChangeRecord known = acknowledged.get(version);
-            List<Content> previousContents = getContents(version - 1);
+            // A recovery of the catalog skips numbers.
+            List<Content> previousContents = getContents(previousVersion);
             for (int index = 0; index < branches.size(); index++) {
                 Branch branch = branches.get(index);
                 for (ChangeRecord change : known != null ? List.of(known) : branch.unappliedChanges()) {
@@ -56,8 +58,13 @@ final class VersionContents {
                         + " changes with their idempotency keys until they are acknowledged");
             }
             if (!successors.isEmpty()) {
+                long number = version;
                 contentsByVersion.put(
-                        version, successors.stream().map(this::register).toList());
+                        version,
+                        successors.stream()
+                                .map(branch -> register(branch, number))
+                                .toList());
+                previousVersion = version;
                 branches = successors;
             }
         }
@@ -74,22 +81,22 @@ final class VersionContents {
                 ruleById, unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()), predecessor);
     }
 
-    private Content register(Branch branch) {
+    private Content register(Branch branch, long version) {
         int index = contentCount++;
         for (Rule rule : branch.ruleById().values()) {
             contentIndexesByRule.computeIfAbsent(rule, _ -> new BitSet()).set(index);
         }
-        var content = new Content(index, branch.ruleById().size(), branch.earliestNanos());
+        var content = new Content(index, version, branch.ruleById().size(), branch.earliestNanos());
         if (branch.predecessor() != null) {
             predecessorByContent.put(content, branch.predecessor());
         }
         return content;
     }
 
-    /** Returns {@code content} and up to {@code count} of its predecessors, newest first. */
-    List<Content> listLineage(Content content, long count) {
+    /** Returns {@code content} and its predecessors back to {@code sinceVersion}, newest first. */
+    List<Content> listLineage(Content content, long sinceVersion) {
         return Stream.iterate(content, Objects::nonNull, predecessorByContent::get)
-                .limit(count + 1)
+                .takeWhile(earlier -> earlier.version() >= sinceVersion)
                 .toList();
     }
 
@@ -128,7 +135,7 @@ final class VersionContents {
     }
 
     /** One possible set of rules, which cannot have existed before {@code earliestNanos}. */
-    record Content(int index, int ruleCount, long earliestNanos) {}
+    record Content(int index, long version, int ruleCount, long earliestNanos) {}
 
     private record Branch(
             Map<String, Rule> ruleById,

@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
@@ -23,6 +24,7 @@ import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
+import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
@@ -42,6 +44,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +69,7 @@ final class Machine {
     private long retiredCpuNanos;
     private boolean paused;
     private Cancellable pendingBoot = () -> {};
+    private CompletableFuture<Boolean> recovery = new CompletableFuture<>();
     /** The event loops of the running process. Each is a node of the simulated network. */
     private final List<Loop> loops = new ArrayList<>();
 
@@ -180,6 +185,7 @@ final class Machine {
     /** Ends the process. A power loss also drops its unsynced writes, and closes no connection. */
     void kill(boolean losesPower) {
         pendingBoot.cancel();
+        recovery.complete(false);
         paused = false;
         if (loops.isEmpty()) {
             return;
@@ -221,6 +227,24 @@ final class Machine {
             case EMPTY -> new MemoryDisk();
             case OLD -> Objects.requireNonNullElseGet(snapshotById.remove(snapshotId), MemoryDisk::new);
         };
+    }
+
+    /** Runs {@code shunt catalog recover}, and reports whether it succeeded before the process ended. */
+    void recoverCatalog(Consumer<Boolean> onFinished) {
+        if (loops.isEmpty()) {
+            onFinished.accept(false);
+            return;
+        }
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        recovery = outcome;
+        var _ = outcome.thenAccept(onFinished);
+        CatalogReplica replica =
+                loops.getFirst().assembly().findComponent(CatalogReplica.class).orElseThrow();
+        loops.getFirst()
+                .endpoint()
+                .getLoop()
+                .execute(() -> replica.recoverCatalog(
+                        RecoveryRequest.getDefaultInstance(), result -> outcome.complete(!result.hasFailure())));
     }
 
     void corruptDisk() {
@@ -317,7 +341,7 @@ final class Machine {
                 return switch (name) {
                     case "scan-write" -> Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos();
                     case "witness" -> 2 * (Hardware.drawFsyncNanos(random) + settings.fsyncDelayNanos());
-                    case "rule-index" -> Hardware.drawIndexBuildNanos(random);
+                    case "rule-index", "rule-staging" -> Hardware.drawIndexBuildNanos(random);
                     default -> Hardware.drawHandOffNanos(random);
                 };
             });

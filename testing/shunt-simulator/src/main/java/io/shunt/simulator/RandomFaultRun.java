@@ -55,6 +55,10 @@ public record RandomFaultRun(
                     ? PlacementChurn.start(
                             simulation.getCluster(), scenario.workload().createRandom("placement", 0))
                     : () -> {};
+            Cancellable catalogChurn = seed >= RandomWorkload.FIRST_GENERATION_SEED
+                    ? CatalogChurn.start(
+                            simulation.getCluster(), scenario.workload().createRandom("generations", 0))
+                    : () -> {};
             RecallDriver recalls = seed >= RandomWorkload.FIRST_RECALL_SEED
                     ? RecallDriver.start(simulation, scenario.workload().createRandom("recalls", 0))
                     : null;
@@ -62,6 +66,7 @@ public record RandomFaultRun(
             cluster.repairNetwork();
             churn.cancel();
             placementChurn.cancel();
+            catalogChurn.cancel();
             JoinLedger ledger = new JoinLedger(
                     () -> simulation.getScheduler().nanoTime() - simulation.getOriginNanos(),
                     scenario.workload(),

@@ -36,6 +36,9 @@ final class RandomWorkload {
     /** From this seed on, the cluster has one or two {@code on_demand} scorers, and some policies force their order. */
     static final long FIRST_ON_DEMAND_SEED = 30_000_001;
 
+    /** From this seed on, catalog replicas get old and empty disks, and seals and recoveries start generations. */
+    static final long FIRST_GENERATION_SEED = 50_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";
@@ -142,7 +145,8 @@ final class RandomWorkload {
                 choose(random, 1, 3, 10),
                 IntStream.range(0, random.nextInt(1, 12))
                         .mapToObj(_ -> drawFault())
-                        .collect(Collectors.joining(",\n  ")),
+                        .collect(Collectors.joining(
+                                ",\n  ", seed >= FIRST_GENERATION_SEED ? drawCatalogDiskFault() + ",\n  " : "", "")),
                 LIVENESS_WINDOW,
                 livenessStart,
                 LIVENESS_SECONDS);
@@ -156,6 +160,16 @@ final class RandomWorkload {
                 random.nextInt(4) > 0,
                 choose(random, 0, 20, 100),
                 choose(random, "0.01", "0.5", "1"));
+    }
+
+    private String drawCatalogDiskFault() {
+        return String.format(
+                Locale.ROOT,
+                """
+                {"kind": "kill", "disk": %s, "target": {"role": "catalog", "count": 1}, "at_s": %.3f, "for_s": [0.005, 1],
+                 "repeat": {"count": 2, "every_s": [1, 3]}}""",
+                choose(random, "\"empty\"", "\"old\", \"disk_age_s\": [0, 3]"),
+                random.nextDouble(FAULT_PHASE_SECONDS - 1));
     }
 
     private String drawFault() {

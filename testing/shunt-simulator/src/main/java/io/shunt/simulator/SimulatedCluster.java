@@ -110,7 +110,11 @@ final class SimulatedCluster implements FaultTarget {
     }
 
     Machine getMachine(Node node) {
-        return requireNonNull(machineById.get(node.id()));
+        return getMachine(node.id());
+    }
+
+    Machine getMachine(String nodeId) {
+        return requireNonNull(machineById.get(nodeId));
     }
 
     /** Returns a hash of the time, route and size of every message so far. */

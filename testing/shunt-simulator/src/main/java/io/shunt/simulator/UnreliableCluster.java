@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the faults that a workload file cannot express: lost, duplicated and reordered messages, lost cancellations,
- * power loss and corrupt files. It keeps disk faults within the budget of one bad scan disk at a time.
+ * power loss and corrupt files. It keeps disk faults within the budget of one bad scan disk and one bad catalog disk at a time.
  */
 final class UnreliableCluster implements FaultTarget {
     private final SimulatedCluster cluster;
@@ -21,13 +21,16 @@ final class UnreliableCluster implements FaultTarget {
     private final double powerLossProbability;
     private final boolean hasRedundantScanDisks;
     private final boolean dropsCancellations;
+    private final boolean replacesCatalogDisks;
     private @Nullable Machine badDiskMachine;
+    private @Nullable Machine badCatalogMachine;
 
     UnreliableCluster(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
         random = workload.createRandom("unreliable cluster", 0);
         powerLossProbability = random.nextInt(3) / 2.0;
         dropsCancellations = random.nextInt(4) == 0;
+        replacesCatalogDisks = workload.seed() >= RandomWorkload.FIRST_GENERATION_SEED;
         hasRedundantScanDisks = workload.cluster().getCount(Role.INTAKE) > 1;
     }
 
@@ -79,6 +82,14 @@ final class UnreliableCluster implements FaultTarget {
     public void restart(Node node, Fault.Disk disk, int snapshotId) {
         releaseDiskBudget();
         Machine machine = cluster.getMachine(node);
+        if (node.role() == Role.CATALOG
+                && disk != Fault.Disk.KEEP
+                && replacesCatalogDisks
+                && (badCatalogMachine == null || badCatalogMachine.equals(machine))
+                && cluster.getConsensus().canLoseDisk(node.id())) {
+            badCatalogMachine = machine;
+            machine.replaceDisk(disk, snapshotId);
+        }
         boolean isWithinBudget = hasRedundantScanDisks && (badDiskMachine == null || badDiskMachine.equals(machine));
         if (node.role() != Role.INTAKE || disk == Fault.Disk.KEEP || !isWithinBudget) {
             machine.launch();
@@ -97,6 +108,9 @@ final class UnreliableCluster implements FaultTarget {
     private void releaseDiskBudget() {
         if (badDiskMachine != null && badDiskMachine.getUnreadyReason() == null) {
             badDiskMachine = null;
+        }
+        if (badCatalogMachine != null && badCatalogMachine.getUnreadyReason() == null) {
+            badCatalogMachine = null;
         }
     }
 

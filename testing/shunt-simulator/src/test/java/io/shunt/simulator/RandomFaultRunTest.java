@@ -14,6 +14,8 @@ class RandomFaultRunTest {
     static LongStream listSeeds() {
         return Stream.of(
                         LongStream.rangeClosed(1, 40),
+                        LongStream.range(
+                                RandomWorkload.FIRST_GENERATION_SEED, RandomWorkload.FIRST_GENERATION_SEED + 10),
                         // Several long sweeps meet on one join worker, which has no time to spare.
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.
