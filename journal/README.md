@@ -63,6 +63,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Rolling restart](decisions/rolling-restart.md)
 - [The roofline of `larkspur`](decisions/roofline.md)
 - [Distributing and activating rule versions](decisions/rule-distribution.md)
+- [Bans that wait](decisions/staged-changes.md)
 - [Importing spreadsheets without changing their meaning](decisions/rule-import.md)
 - [Changes that remove only the bans their author has seen](decisions/rule-change-bases.md)
 - [The rule index](decisions/rule-index.md)

@@ -23,7 +23,7 @@ Prevent splits, and merge nothing.
 | Question | Rejected | Chosen |
 | --- | --- | --- |
 | Forcing without running witnesses | A mode that skips them until they return. That is the flag again, and allows two catalogs | Most must run, on any disks |
-| Version numbers after a forced recovery | The highest known plus 1,000, which a second forced recovery from the same disk repeats. An operator's guess | The wall time in milliseconds |
+| Version numbers after a forced recovery | The highest known plus 1,000, which a second forced recovery from the same disk repeats. An operator's guess | The latest wall time of the answering nodes, in milliseconds |
 | An empty catalog | Always needing the command, which breaks the documented restore | It recovers by itself if most witnesses have records. It has no rules, so it answers no query |
 | Authorizing the command | A token, which nobody can verify then. A flag with a nonce, which needs a restart | A request file in the data directory, which the replica deletes, and which expires |
 | The first token | In the cluster file, which outlives every disk. A marker that the first start deletes, which configuration management would restore | The catalog generates it |
@@ -37,6 +37,27 @@ Prevent splits, and merge nothing.
 - Fields of `ClusterState` that only the merges used cannot be deleted. Stored commands name their base by a hash of the encoding, and unknown fields are encoded in another order.
 - A survivor often stores the last acknowledged version without knowing that it is committed. A recovery therefore reads the unapplied entries, and keeps the versions that a witness or a later activation proves.
 - A leader that was cut off from most workers could acknowledge nothing, although its followers reached them. It now steps down after 3 s.
+
+## An independent check
+
+Reading the code, recording clients' histories on real processes, and giving the random faults generations found these. Each now has a test.
+
+| Flaw | Found by | Change |
+| --- | --- | --- |
+| A recovery served its newest version, and reported its new token, before most witnesses had them | Reading | It stores its seed on them first, as the second phase of Paxos. Waiting for the new leader's barrier would block until the operator had restarted the other nodes |
+| A recovery kept the request ids of a log whose topology it had discarded, so it acknowledged a revocation that had no effect | Reading | Earlier requests get `OUTCOME_UNKNOWN` |
+| A forced recovery on a clock that was behind repeated numbers, and let sweeps omit a lost station | Reading | The latest clock of all answering nodes, and a random jump if that is behind the known numbers too |
+| The `tokens` of an old cluster file returned after the loss of every disk | Reading | They are ignored. Local clusters use another key |
+| Of two recoveries at once, the higher gave up after its promises, which fenced the other | A unit test, once the timing had changed | It continues past a lower generation |
+| After a recovery under load, a pending request stored log index 52 of the earlier generation in the new one. Every replica then called its disk old | Real processes | A request ends with its generation |
+| Intake nodes acted on a change of a group that the earlier generation committed during the recovery, and then refused sweeps: 14 of 150 random runs | Random faults | A promise also refuses topologies. The recovery waits for every answering node's promise, and adopts its log's last topology |
+| A replica announced its recovered generation before the seed was durable. After its crash, every replica had an empty log | Random faults | It announces afterwards |
+| A late witness no longer stopped old disks that had passed its version, or had repeated only its newest revocation. 0.3.0 did | The deleted tests | It reports the head that a request replaces, and any lost revocation |
+
+The checker took the predecessor of a version to be the next lower number, and reported 56 right recalls as wrong.
+
+Still open: a survey's replies and its seed each carry the whole topology to or from every node, which is quadratic in bytes. If only silent nodes have an unacknowledged change of a group, a recovery still loses it,
+and that group refuses sweeps. Nodes would have to act only on topologies that most witnesses have recorded.
 
 ## Measured
 

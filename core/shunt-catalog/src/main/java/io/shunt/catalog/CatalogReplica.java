@@ -7,6 +7,7 @@ import io.shunt.catalog.distribution.Subscribers;
 import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.distribution.VersionServer;
+import io.shunt.catalog.distribution.WorkerRelay;
 import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.pin.Positions;
@@ -51,6 +52,7 @@ public final class CatalogReplica implements Component {
     private final RequestServer requestServer;
     private final VersionServer versionServer;
     private final Activator activator;
+    private final WorkerRelay workerRelay;
     private final MatcherUpgrade matcherUpgrade;
     private final SlowLeaderDetector slowLeaderDetector;
     private final CatalogRecovery recovery;
@@ -117,9 +119,10 @@ public final class CatalogReplica implements Component {
                 new LostStateDetector(context, log, stateMachine, barrier.getWitnesses(), this::update),
                 new DivergenceDetector(context, log, stateMachine, this::update),
                 barrier);
-        requestServer = new RequestServer(replica, compileExecutor, maxHeapBytes);
-        versionServer = new VersionServer(replica);
         activator = new Activator(replica);
+        requestServer = new RequestServer(replica, activator, compileExecutor, maxHeapBytes);
+        versionServer = new VersionServer(replica, activator::getStagedChange);
+        workerRelay = new WorkerRelay(replica);
         matcherUpgrade = new MatcherUpgrade(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
         subscribers = new Subscribers(context.loop(), this::announce);
@@ -191,7 +194,11 @@ public final class CatalogReplica implements Component {
             }
             case STATE_COMPARISON_REPLY ->
                 replica.divergence().onReply(sender.getId(), message.getStateComparisonReply());
-            case READINESS -> activator.onReadiness(sender.getId(), message.getReadiness());
+            case READINESS -> {
+                activator.onReadiness(sender.getId(), message.getReadiness());
+                workerRelay.onReadiness(sender.getId(), message.getReadiness());
+            }
+            case RELAYED_ANNOUNCEMENT -> workerRelay.onAnnouncement(message.getRelayedAnnouncement());
 
             case SUBSCRIBE -> {
                 subscribers.add(sender);
@@ -211,6 +218,7 @@ public final class CatalogReplica implements Component {
                 replica.lostState().onMessage(sender, envelope.getWitness());
                 replica.barrier().getWitnesses().onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
+                workerRelay.onBlobMessage(sender, message);
                 requestServer.getResponseBlobs().onMessage(sender, message);
                 log.onMessage(sender, envelope, delayNanos);
             }
@@ -363,8 +371,9 @@ public final class CatalogReplica implements Component {
     }
 
     private void announce(Peer subscriber) {
-        Announcement.Builder announcement =
-                replica.getState().createAnnouncement(replica.node().nodeId()).setIsCurrent(isCurrent);
+        Announcement.Builder announcement = replica.stateMachine()
+                .createAnnouncement(replica.node().nodeId())
+                .setIsCurrent(isCurrent);
         CatalogMessages.send(subscriber, CatalogMessage.newBuilder().setAnnouncement(announcement));
     }
 

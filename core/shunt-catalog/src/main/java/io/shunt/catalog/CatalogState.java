@@ -9,7 +9,6 @@ import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
-import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.CatalogStateId;
@@ -241,13 +240,6 @@ public record CatalogState(
             position.setTopology(topology);
         }
         return position.build();
-    }
-
-    public Announcement.Builder createAnnouncement(String sourceId) {
-        return Announcement.newBuilder()
-                .setPosition(getPosition(Long.MAX_VALUE))
-                .setHeadVersion(getPublishedVersion())
-                .setSourceId(sourceId);
     }
 
     /** Returns what {@code other} is to this state. The active version is not compared. */

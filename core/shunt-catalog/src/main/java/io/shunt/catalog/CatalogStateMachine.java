@@ -3,9 +3,11 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.SnapshotHeader;
+import io.shunt.protocol.wire.StagedCommit;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.WitnessRequest;
 import java.util.AbstractList;
@@ -16,6 +18,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     private final Runnable onChanged;
     private volatile CatalogState state = CatalogState.createEmpty();
     private volatile CompiledDelta compiledDelta = CompiledDelta.getDefaultInstance();
+    private volatile StagedCommit stagedCommit = StagedCommit.getDefaultInstance();
 
     /** {@code onChanged} runs on the log's thread. */
     CatalogStateMachine(Runnable onChanged) {
@@ -31,6 +34,27 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         return compiledDelta;
     }
 
+    public boolean isStagedVersion(long stagedId, StoredVersion version) {
+        StagedCommit commit = stagedCommit;
+        return commit.getStagedId() == stagedId
+                && commit.getId().getContentHash().equals(version.getInfo().getContentHash());
+    }
+
+    /** Describes the state to a worker. */
+    public Announcement.Builder createAnnouncement(String sourceId) {
+        CatalogState current = state;
+        StagedCommit commit = stagedCommit;
+        Announcement.Builder announcement = Announcement.newBuilder()
+                .setPosition(current.getPosition(Long.MAX_VALUE))
+                .setHeadVersion(current.getPublishedVersion())
+                .setSourceId(sourceId);
+        return commit.hasId()
+                        && commit.getId().getVersion() >= current.activeVersion()
+                        && current.hasVersion(commit.getId())
+                ? announcement.setStagedCommit(commit)
+                : announcement;
+    }
+
     @Override
     public void apply(ByteString command) {
         if (!command.isEmpty()) {
@@ -39,6 +63,10 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 // The parsed fields share the memory of the whole command, which these copies do not retain.
                 compiledDelta = CatalogCodec.parse(
                         CompiledDelta.parser(), parsed.getCompiledDelta().toByteString());
+            }
+            if (parsed.hasStagedCommit()) {
+                stagedCommit = CatalogCodec.parse(
+                        StagedCommit.parser(), parsed.getStagedCommit().toByteString());
             }
             if (parsed.getVersionsCount() > 0) {
                 List<StoredVersion> versions = parsed.getVersionsList().stream()

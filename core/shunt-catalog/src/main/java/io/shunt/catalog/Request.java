@@ -3,11 +3,14 @@ package io.shunt.catalog;
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ChangeCache;
 import io.shunt.catalog.history.ContentHashes;
+import io.shunt.catalog.history.StagedChange;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ForwardedRequest;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A forwarded request with its payload. */
@@ -15,6 +18,7 @@ public final class Request {
     private final ForwardedRequest forwarded;
     private final ByteString payload;
     private final ChangeCache changeCache = new ChangeCache();
+    private final List<StagedChange> stagedChanges = new ArrayList<>();
     private @Nullable ByteString contentHash;
 
     Request(ForwardedRequest forwarded, ByteString payload) {
@@ -61,6 +65,11 @@ public final class Request {
 
     public ChangeCache getChangeCache() {
         return changeCache;
+    }
+
+    /** Returns the forms in which workers have indexed the change, oldest first. Like the cache, one thread at a time uses it. */
+    List<StagedChange> getStagedChanges() {
+        return stagedChanges;
     }
 
     /** Returns the key under which a rule change takes effect at most once. */

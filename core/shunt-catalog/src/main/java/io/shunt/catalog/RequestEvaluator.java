@@ -10,6 +10,7 @@ import io.shunt.catalog.history.ChangeCache;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.catalog.scorer.ScorerUsage;
@@ -39,6 +40,9 @@ final class RequestEvaluator {
     private static final int DEFAULT_HISTORY_LIMIT = 100;
     private static final int MAX_HISTORY_LIMIT = 1_000;
 
+    /** A change is staged again if another has touched its rules meanwhile. After this many attempts, it is committed directly. */
+    private static final int MAX_STAGING_COUNT = 2;
+
     /** Leaves a margin for the other fields of the response. */
     private static final int MAX_PREVIEW_BYTES = Limits.MAX_REQUEST_BYTES - (1 << 20);
 
@@ -58,6 +62,9 @@ final class RequestEvaluator {
 
         /** The request is evaluated again after {@link RequestEvaluator#createCompilation}, and other writes go first. */
         record Compile() implements Decision {}
+
+        /** The request is evaluated again after workers have indexed {@code change}, and other writes go first. */
+        record Stage(StagedChange change) implements Decision {}
     }
 
     RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits, Consumer<List<String>> checkMajorityRuns) {
@@ -127,7 +134,15 @@ final class RequestEvaluator {
                 throw Failures.toException(evaluation.refusals().getFirst());
             }
             CatalogCommand.Builder command = evaluation.command().toBuilder();
-            limits.checkChange(state.history(), command.getVersions(0));
+            StoredVersion version = command.getVersions(0);
+            limits.checkChange(state.history(), version);
+            List<StagedChange> staged = request.getStagedChanges();
+            if (!staged.isEmpty() && staged.getLast().leadsTo(state, version)) {
+                command.setStagedCommit(staged.getLast().describeCommit(version));
+            } else if (staged.size() < MAX_STAGING_COUNT && StagedChange.needsStaging(state, evaluation.command())) {
+                Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash());
+                return new Decision.Stage(StagedChange.create(state, evaluation.command()));
+            }
             return append(state, request, command);
         }
         long version = original.getInfo().getVersion();

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.catalog.RequestEvaluator.Decision;
+import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
@@ -58,6 +60,7 @@ final class RequestServer {
 
     private final ReplicaContext replica;
 
+    private final Activator activator;
     private final RequestEvaluator evaluator;
     private final BackgroundExecutor compileExecutor;
 
@@ -79,6 +82,9 @@ final class RequestServer {
     private @Nullable Call compiledCall;
 
     private @Nullable Write compilingWrite;
+    /** From its staging until its commit. */
+    private @Nullable Write stagedWrite;
+
     private long readCount;
     private boolean isReading;
     private boolean isWriting;
@@ -117,7 +123,8 @@ final class RequestServer {
         }
     }
 
-    RequestServer(ReplicaContext replica, BackgroundExecutor compileExecutor, long maxHeapBytes) {
+    RequestServer(ReplicaContext replica, Activator activator, BackgroundExecutor compileExecutor, long maxHeapBytes) {
+        this.activator = activator;
         this.compileExecutor = compileExecutor;
         this.replica = replica;
         evaluator = new RequestEvaluator(
@@ -182,6 +189,10 @@ final class RequestServer {
         }
         writeQueue.removeIf(write -> !isUnfinished(write.call()));
         compileQueue.removeIf(write -> !isUnfinished(write.call()));
+        if (stagedWrite != null && (stagedWrite.call().heldResponse != null || !isUnfinished(stagedWrite.call()))) {
+            stagedWrite = null;
+            activator.endStaging();
+        }
         if (!isWriting && replica.canPropose()) {
             startWrite();
         }
@@ -295,8 +306,13 @@ final class RequestServer {
         while (compilingWrite == null
                 && !compileQueue.isEmpty()
                 && (compiledCall == null || compiledCall.heldResponse != null || !isUnfinished(compiledCall))) {
-            Write first = compileQueue.element();
-            Write write = Objects.requireNonNullElse(findOvertakingWrite(first), first);
+            Write first = Objects.requireNonNullElse(stagedWrite, compileQueue.element());
+            Write write = Objects.requireNonNullElse(findOvertakingWrite(first), compileQueue.element());
+            if (stagedWrite != null
+                    && findOvertakingWrite(first) == null
+                    && !write.request().getHeader().hasPreviewChange()) {
+                break;
+            }
             compileQueue.remove(write);
             if (!isUnfinished(write.call()) || isAbandoned(write.call())) {
                 forget(write.call());
@@ -360,6 +376,10 @@ final class RequestServer {
                     compileQueue.add(write);
                     endWrite();
                 }
+                case Decision.Stage(StagedChange change) -> {
+                    stageChange(write, change);
+                    endWrite();
+                }
                 case Decision.Respond(CatalogResponse response)
                 when response.hasFailure() && !hasAppended -> append(write, ByteString.EMPTY);
                 case Decision.Respond(CatalogResponse response) -> {
@@ -371,6 +391,21 @@ final class RequestServer {
                     endWrite();
                 }
             }
+        });
+    }
+
+    /** Workers stage one change at a time, so a smaller one that overtakes it does not wait for them. */
+    private void stageChange(Write write, StagedChange change) {
+        write.request().getStagedChanges().add(change);
+        if (stagedWrite != null && !stagedWrite.equals(write)) {
+            writeQueue.addFirst(write);
+            return;
+        }
+        stagedWrite = write;
+        compiledCall = write.call().equals(compiledCall) ? null : compiledCall;
+        activator.stageChange(change, () -> {
+            writeQueue.add(write);
+            update();
         });
     }
 

@@ -15,7 +15,6 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.TokenRole;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -164,10 +163,10 @@ class LargeChangeTest {
         // The ban's own timeout of 10 s passes, and the large change's of 15 s does not.
         cluster.scheduler.runFor(Duration.ofSeconds(12));
 
-        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(1);
+        assertThat(ban).isCompletedWithValueMatching(response -> response.getVersion() == 2);
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(2);
         cluster.scheduler.runFor(Duration.ofSeconds(2));
-        assertThat(large).isCompletedWithValueMatching(response -> response.getVersion() == 2);
-        assertThat(ban).isCompletedWithValueMatching(response -> response.getVersion() == 3);
+        assertThat(large).isCompletedWithValueMatching(response -> response.getVersion() == 3);
     }
 
     @Test
@@ -176,8 +175,7 @@ class LargeChangeTest {
 
         Duration latency = cluster.measure(() -> cluster.upsert("ban"));
 
-        KnownIssue.expectFailure(
-                "ban latency", () -> assertThat(latency).as("ban latency").isLessThan(Duration.ofSeconds(1)));
+        assertThat(latency).isLessThan(Duration.ofMillis(20));
     }
 
     private CompletableFuture<CatalogResponse> commitWithoutIndexing() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
+import io.shunt.catalog.witness.LogPositions;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
@@ -252,14 +253,16 @@ class RecoverCommandTest {
     @Test
     void revocationThatTheRecoveryDiscardedIsNotAcknowledged() {
         TokenGrant leaked = TestCluster.createGrant("leaked", TokenRole.CONTROLLER);
+        cluster.getLog(1).holdApply();
         cluster.callSuccessfully(
                 CatalogRequest.newBuilder().setCreateToken(leaked).build());
-        cluster.log.onUncommitted = cluster.getLog(0).uncommittedCommands::add;
+        cluster.log.onUncommitted = cluster.getLog(1).uncommittedCommands::add;
         CompletableFuture<CatalogResponse> response = cluster.startCall(
                 CatalogRequest.newBuilder().setRevokeToken("leaked").build());
-        cluster.runUntil(() -> !cluster.getLog(0).uncommittedCommands.isEmpty());
+        cluster.runUntil(() -> !cluster.getLog(1).uncommittedCommands.isEmpty());
 
-        var _ = recoverCatalog();
+        cluster.await(cluster.startRecovery("catalog-1", null));
+        cluster.getLog(1).releaseApply();
         cluster.log.onUncommitted = null;
 
         assertThat(cluster.await(response).getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
@@ -386,7 +389,60 @@ class RecoverCommandTest {
         assertThat(cluster.upsert("jade")).isEqualTo(1_003);
     }
 
-    /** Lasts until a node restarts. */
+    @Test
+    void requestOfTheEarlierLogStoresNoPositionInTheRecoveredGeneration() throws IOException {
+        Cancellable loss = cluster.network.drop(
+                (_, _, envelope) -> envelope.getWitness().getRequest().hasStore());
+        cluster.getLoop("catalog-0")
+                .execute(() -> cluster.getLog(0).witnesses.storePosition(LogPositions.create(7, 7, 52), () -> {}));
+        var _ = recoverCatalog();
+
+        loss.cancel();
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.witnessStoreById
+                        .get("intake-0")
+                        .readRecord()
+                        .getPosition()
+                        .getEntryTerm())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void keepsAnUnrecordedTopologyThatTheLogHasNotApplied() {
+        cluster.getLog(1).holdApply();
+        var _ = cluster.network.drop(
+                (_, receiverId, envelope) -> envelope.getCatalog().hasTopologyTransfer()
+                        && !receiverId.equals("intake-0")
+                        && cluster.log.generationByNodeId.isEmpty());
+        var _ = cluster.startCall(
+                CatalogRequest.newBuilder().setCreateToken(NEW_GRANT).build());
+        cluster.runUntil(() ->
+                cluster.topologyById.get("intake-0").getState().getTokensList().contains(NEW_GRANT));
+        cluster.nodeById.get("intake-0").crash();
+
+        cluster.await(cluster.startRecovery("catalog-1", null));
+        cluster.getLog(1).releaseApply();
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(pinTopology().getState().getTokensList()).contains(NEW_GRANT);
+    }
+
+    @Test
+ void crashBeforeTheSeedIsDurableLeavesThePeersTheirLogs() {
+ cluster.getLog(1).halt("stopped");
+ var _ = cluster.startRecovery("catalog-0", null);
+ cluster.runUntil(() -> "starting the next generation".equals(cluster.getLog(0).haltReason));
+ cluster.scheduler.runFor(Duration.ofMillis(400));
+
+ cluster.restart("catalog-0");
+ cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+ assertThat(cluster.await(cluster.startRecovery("catalog-1", null)).getVersion()).isEqualTo(2);
+ assertThat(listRuleIds()).containsExactly("coral", "ivory");
+ }
+
+ /** Lasts until a node restarts. */
     private void stepClocks(Duration offset) {
         cluster.nodeById.values().forEach(node -> node.getLoop().stepWallClock(offset.toMillis()));
     }

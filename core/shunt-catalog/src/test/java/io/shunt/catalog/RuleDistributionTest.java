@@ -23,7 +23,6 @@ import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.rules.RuleIndex;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.MessageFilter;
 import io.shunt.testkit.NetworkCosts;
 import java.time.Duration;
@@ -245,8 +244,7 @@ class RuleDistributionTest {
         long holderCount = cluster.workerById.values().stream()
                 .filter(worker -> worker.getNewestVersion() == version)
                 .count();
-        KnownIssue.expectFailure(
-                "holderCount", () -> assertThat(holderCount).as("holderCount").isGreaterThanOrEqualTo(7));
+        assertThat(holderCount).isGreaterThanOrEqualTo(7);
     }
 
     @Test
@@ -272,7 +270,7 @@ class RuleDistributionTest {
     }
 
     @Test
-    void leaderThatReachesOnlyADrainedWorkerAllowsForTheSizeOfAChange() {
+    void leaderThatReachesOnlyADrainedWorkerWaitsForTheOthersToIndexALargeChange() {
         cluster = createClusterWithSpareWitnesses();
         cluster.upsert("first");
         cluster.callSuccessfully(CatalogRequest.newBuilder()
@@ -281,12 +279,21 @@ class RuleDistributionTest {
         partitionFromLeader(9);
         CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(createRules("rule", 20_000), List.of()));
 
-        assertThat(cluster.measure(() -> cluster.callSuccessfully(change)))
-                .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+        Cancellable delay = cluster.network.drop(withholdFrom(9));
+
+        CompletableFuture<CatalogResponse> response = cluster.startCall(change);
+        cluster.scheduler.runFor(Duration.ofSeconds(8));
+        assertThat(response).isNotDone();
+
+        delay.cancel();
+        long version = cluster.await(response).getVersion();
+        assertThat(cluster.workerById.values())
+                .map(RuleSubscription::getNewestVersion)
+                .containsOnly(version);
     }
 
     @Test
-    void knownIssueDelaysALargeChangeIfEveryUndrainedWorkerIsDown() {
+    void largeChangeIsAcknowledgedWithin4SecondsIfEveryUndrainedWorkerIsDown() {
         cluster = createClusterWithSpareWitnesses();
         cluster.callSuccessfully(CatalogRequest.newBuilder()
                 .setSetDraining(SetDraining.newBuilder().setNodeId("rule-9").setDraining(true))
@@ -297,12 +304,11 @@ class RuleDistributionTest {
 
         Duration latency = cluster.measure(() -> cluster.callSuccessfully(change));
 
-        KnownIssue.expectFailure(
-                "latency", () -> assertThat(latency).as("latency").isLessThan(Duration.ofSeconds(4)));
+        assertThat(latency).isLessThan(Duration.ofSeconds(4));
     }
 
     @Test
-    void knownIssueAcknowledgesABurstOfChangesLateIfMostWorkersAreDown() {
+    void acknowledgesABurstOfChangesIfMostWorkersAreDown() {
         cluster = createClusterWithSpareWitnesses();
         IntStream.range(0, 9)
                 .forEach(index -> cluster.nodeById.get("rule-" + index).powerOff());
@@ -315,10 +321,7 @@ class RuleDistributionTest {
         long acknowledgedCount = responses.stream()
                 .filter(response -> response.isDone() && !response.resultNow().hasFailure())
                 .count();
-        assertThat(acknowledgedCount).isPositive();
-        KnownIssue.expectFailure(
-                "acknowledgedCount",
-                () -> assertThat(acknowledgedCount).as("acknowledgedCount").isEqualTo(80));
+        assertThat(acknowledgedCount).isEqualTo(80);
     }
 
     @Test
@@ -574,6 +577,18 @@ class RuleDistributionTest {
         fleet.scheduler.runFor(Duration.ofSeconds(2));
         assertThat(messageCount.get()).isLessThan(3 * 350);
         assertThat(witnessMessageCount.get()).isLessThan(5 * 500);
+    }
+
+    @Test
+    void leaderVisitsTheWorkersFarLessOftenThanTheyReport() {
+        TestCluster fleet = new TestCluster(5, 600);
+        fleet.upsert("first");
+        double checkCount = fleet.readMetric("catalog-0", "catalog_activation_checks_total");
+
+        fleet.upsert("second");
+
+        assertThat(fleet.readMetric("catalog-0", "catalog_activation_checks_total") - checkCount)
+                .isLessThan(30);
     }
 
     @ParameterizedTest

@@ -148,8 +148,8 @@ class ScorerActivationTest {
         cluster.nodeById.get("rule-0").crash();
         SimulatedNode node = cluster.network.addNode("rule-0");
         cluster.clusterFile.getMembersList().forEach(member -> node.setAddress(member.getId(), member.getAddress()));
-        var rules = new RuleSubscription(
-                node.getContext(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 100_000), IndexCache.NONE);
+        var executor = new SimulatedBackgroundExecutor(node.getLoop(), () -> 100_000);
+        var rules = new RuleSubscription(node.getContext(), executor, executor, IndexCache.NONE);
         var topologies = new TopologySubscription(node.getContext(), _ -> {});
         List.of(rules, topologies)
                 .forEach(component -> component.onTopology(new Topology(cluster.clusterFile.build())));

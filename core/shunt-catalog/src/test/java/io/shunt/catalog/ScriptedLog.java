@@ -33,7 +33,7 @@ final class ScriptedLog implements ReplicatedLog {
     private Generation generation;
     private boolean hasSeed;
     private int startIndex;
-    private WitnessQuorum witnesses;
+    WitnessQuorum witnesses;
     private StateMachine stateMachine;
     private Runnable onStatusChanged;
     private int appliedCount;

@@ -84,6 +84,9 @@ public final class TestCluster {
     /** The time that a replica takes to compile a large rule change. */
     long compilationNanos = 100_000;
 
+    /** The time that a worker takes to index a staged change. */
+    long stagingNanos = 100_000;
+
     /** Applies from a replica's next start. */
     long replicaHeapBytes = 4L << 30;
 
@@ -93,7 +96,8 @@ public final class TestCluster {
     private final Set<TokenGrant> usedGrants = new HashSet<>(Set.of(ADMIN));
 
     private final Map<ByteString, RuleIndex> indexByHash = new HashMap<>();
-    private final IndexCache indexCache = (hash, build) -> indexByHash.computeIfAbsent(hash, _ -> build.get());
+    /** Applies from a worker's next start. */
+    IndexCache indexCache = (hash, build) -> indexByHash.computeIfAbsent(hash, _ -> build.get());
 
     TestCluster(int replicaCount, int workerCount) {
         this(replicaCount, workerCount, 1);
@@ -245,7 +249,13 @@ public final class TestCluster {
                             .toList()));
         }
         if (role == NodeRole.RULE) {
-            workerById.put(nodeId, new RuleSubscription(context, background, indexCache));
+            workerById.put(
+                    nodeId,
+                    new RuleSubscription(
+                            context,
+                            background,
+                            new SimulatedBackgroundExecutor(node.getLoop(), () -> stagingNanos),
+                            indexCache));
             components.add(workerById.get(nodeId));
         }
         nodeById.put(nodeId, node);

@@ -220,7 +220,10 @@ public final class NodeAssembly implements Component {
 
     private RuleSubscription createRuleSubscription(MemberConfig member) {
         var subscription = new RuleSubscription(
-                context, resources.createPacedExecutor("rule-index", getCores(member)), resources.getIndexCache());
+                context,
+                resources.createPacedExecutor("rule-index", getCores(member)),
+                resources.createPacedExecutor("rule-staging", getCores(member)),
+                resources.getIndexCache());
         add(faults.decorateRuleSubscription(subscription, context));
         return subscription;
     }

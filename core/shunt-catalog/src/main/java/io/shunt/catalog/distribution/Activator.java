@@ -5,39 +5,33 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicaContext;
-import io.shunt.catalog.TopologyChanges;
+import io.shunt.catalog.history.StagedChange;
 import io.shunt.protocol.Topology;
-import io.shunt.protocol.wire.Announcement;
-import io.shunt.protocol.wire.CatalogMessage;
-import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Readiness;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The second step of a publication, on the leader: announces committed versions to the join workers, and activates a
- * version as soon as those that have built its index can carry the load. A new leader resumes from the replicated
- * state alone. See journal/decisions/rule-distribution.md.
+ * On the leader, waits until the join workers that have built an index can carry the load. It then activates a committed version,
+ * or lets a staged change proceed to its commit. A new leader resumes from the replicated state alone. See
+ * journal/decisions/rule-distribution.md.
  */
 public final class Activator {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-    /** While a version awaits activation, a worker is asked for its load this often, and a holder half as often. */
-    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+    /** An update visits every worker, so reports trigger one at most once in this time for each worker. */
+    private static final long UPDATE_DELAY_PER_WORKER_NANOS = MICROSECONDS.toNanos(10);
 
-    /** A worker that has not answered for this many ticks is ignored. A pause of the leader is one tick. */
-    private static final int MAX_SILENT_TICK_COUNT = 5;
-
-    /** If most workers are silent, the cause is more likely the leader's own connections. */
-    private static final int MAX_MAJORITY_SILENT_TICK_COUNT = 100;
+    /** If most workers have long been silent, each wait lasts this long, in which those that have returned can answer. */
+    private static final int MAJORITY_SILENT_TICK_COUNT = 10;
 
     /** The holders of a version need the capacity for the whole load, and this share of the fleet's spare capacity. */
     private static final double REQUIRED_SPARE_SHARE = 0.25;
@@ -46,122 +40,132 @@ public final class Activator {
     private static final int MAX_GRACE_TICK_COUNT = 15;
 
     /**
-     * Sweeps join their cached rows again after a large change, which can double the load. The holders then need that
-     * capacity too, for at most this many ticks after they have the capacity for the present load.
-     */
-    private static final int MAX_REJOIN_GRACE_TICK_COUNT = 50;
+ * Sweeps join their cached rows again after a large change, which can double the load. The holders then need that
+ * capacity too, for at most this many ticks after they have the capacity for the present load.
+ */
+ private static final int MAX_REJOIN_GRACE_TICK_COUNT = 50;
 
-    /** A change is large if it has over this many rules, and over a hundredth of the catalog. */
-    private static final int MAX_SMALL_RULE_COUNT = 100;
+ /** A change is large if it has over this many rules, and over a hundredth of the catalog. */
+ private static final int MAX_SMALL_RULE_COUNT = 100;
 
-    /** Even a saturated fleet may lose this share of its capacity. */
+ /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
-    /** A version is activated after this long, and longer for a large change, even if that costs misses. */
+    /** A wait ends after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-
-    /** The minimum wait if most workers are silent. Within it, workers that reach a follower renew their subscriptions. */
-    private static final long MAJORITY_SILENT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
 
     /** Applies instead if it gives more, as for a few rules with long lists. */
     private static final long TIMEOUT_PER_BYTE_NANOS = 800;
 
+    /** A version whose change was staged has the rest of that timeout, but at least this. */
+    private static final long MIN_STAGED_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
     /** How long after an activation stragglers are still announced to. Later they rely on their subscriptions. */
     private static final long FOLLOW_UP_NANOS = SECONDS.toNanos(1);
 
     private final ReplicaContext replica;
-    private final NavigableMap<Long, PendingVersion> pendingByVersion = new TreeMap<>();
-    private Map<String, JoinWorker> workerById = new LinkedHashMap<>();
-    private List<String> replicaIds = List.of();
+    private final JoinWorkers workers;
+    private final LongAdder updateCounter;
+    private final NavigableMap<Long, Wait> waitByVersion = new TreeMap<>();
+    private @Nullable Staging staging;
     private long announceUntilNanos;
-    private long tickCount;
-
-    /** When a worker last reported a newer version. */
+    /** When a worker last reported a further index. */
     private long advancedAtTick;
 
     private boolean wasFollower;
     private boolean isActivating;
     private boolean isTickScheduled;
+    private boolean isUpdateScheduled;
 
-    private static final class PendingVersion {
-        final long startTick;
-        final long startNanos;
+    /** The wait for the holders of one version or staged change. */
+    private final class Wait {
+        final long startTick = workers.getTickCount();
         final long deadlineNanos;
-        final boolean isLarge;
-
+        final boolean expectsRejoins;
+ final Predicate<JoinWorkers.Worker> isHolder;
         /** Until then, the holders must have almost all the capacity. */
         long graceEndTick;
 
         /** Until then, the holders must have the capacity for twice the load. */
-        long rejoinGraceEndTick;
+ long rejoinGraceEndTick;
 
-        PendingVersion(long startTick, long startNanos, long deadlineNanos, boolean isLarge) {
-            this.isLarge = isLarge;
-            this.startTick = startTick;
-            this.startNanos = startNanos;
+ boolean lacksHolders;
+
+        Wait(long deadlineNanos, boolean expectsRejoins, Predicate<JoinWorkers.Worker> isHolder) {
+ this.expectsRejoins = expectsRejoins;
             this.deadlineNanos = deadlineNanos;
+            this.isHolder = isHolder;
         }
 
-        /** The longer the necessary holders took, the longer the others take to follow. */
-        void restartGrace(long advancedAtTick) {
-            graceEndTick = advancedAtTick + Math.clamp((advancedAtTick - startTick) / 4, 0, MAX_GRACE_TICK_COUNT);
-            rejoinGraceEndTick = advancedAtTick + MAX_REJOIN_GRACE_TICK_COUNT;
-        }
-    }
-
-    private static final class JoinWorker {
-        boolean isDraining;
-        long readyVersion;
-        double capacityCores;
-        double busyCores;
-        long announcedVersion;
-        long announcedNanos;
-
-        /** The tick of the oldest unanswered announcement. */
-        long silentSinceTick = Long.MAX_VALUE;
-
-        boolean hasReported;
-
-        boolean needsAnnouncement(CatalogState state, long now) {
-            long head = state.headVersion();
-            return readyVersion < head
-                    ? announcedVersion != head || now - announcedNanos >= POLL_INTERVAL_NANOS
-                    : state.activeVersion() < head && now - announcedNanos >= 2 * POLL_INTERVAL_NANOS;
+        /** Rebases and rescreens follow a change, so holders that can carry the load still wait briefly for others. */
+        boolean canEnd(long now) {
+            if (now >= deadlineNanos) {
+                return true;
+            }
+            JoinWorkers.Capacity capacity = workers.measureCapacity(isHolder);
+            if (capacity.isMajoritySilent() && workers.getTickCount() < startTick + MAJORITY_SILENT_TICK_COUNT) {
+                return false;
+            }
+            // Each poll briefly raises busyCores, which must not prolong the wait.
+            boolean lackedHolders = lacksHolders;
+            lacksHolders = capacity.holderCores() <= capacity.reportedBusyCores();
+            if (lacksHolders || lackedHolders) {
+                // The longer the necessary holders took, the longer the others take to follow.
+                graceEndTick = advancedAtTick + Math.clamp((advancedAtTick - startTick) / 4, 0, MAX_GRACE_TICK_COUNT);
+ rejoinGraceEndTick = expectsRejoins ? advancedAtTick + MAX_REJOIN_GRACE_TICK_COUNT : 0;
+            }
+            double spareShare = workers.getTickCount() < graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
+            double spareCores = Math.max(spareShare * (capacity.totalCores() - capacity.busyCores()), workers.getTickCount() < rejoinGraceEndTick ? capacity.busyCores() : 0);
+ double requiredCores = Math.min(capacity.busyCores() + spareCores,
+                    (1 - TOLERATED_CAPACITY_LOSS) * capacity.totalCores());
+            return capacity.holderCores() > requiredCores || capacity.areAllHolders();
         }
     }
+
+    /** {@code onStaged} is null once it has run. */
+    private record Staging(
+            StagedChange change, Wait holderWait, @Nullable Runnable onStaged) {}
 
     public Activator(ReplicaContext replica) {
         this.replica = replica;
+        workers = new JoinWorkers(replica);
+        updateCounter = replica.node().metrics().getCounter("catalog_activation_checks_total");
     }
 
     public void onTopology(Topology topology) {
-        replicaIds = CatalogMessages.getReplicaIds(topology);
-        Map<String, JoinWorker> workers = new LinkedHashMap<>();
-        for (Member member : topology.getState().getMembersList()) {
-            if (TopologyChanges.isJoinWorker(member.getRole())) {
-                JoinWorker worker = workerById.getOrDefault(member.getId(), new JoinWorker());
-                worker.isDraining = member.getDraining();
-                workers.put(member.getId(), worker);
-            }
-        }
-        workerById = workers;
+        workers.onTopology(topology);
     }
 
-    public void onReadiness(String workerId, Readiness readiness) {
-        JoinWorker worker = workerById.get(workerId);
-        if (worker != null) {
-            boolean hasAdvanced = readiness.getNewestVersion() > worker.readyVersion;
-            worker.readyVersion = readiness.getNewestVersion();
-            worker.capacityCores = readiness.getCapacityCores();
-            worker.busyCores = readiness.getBusyCores();
-            worker.silentSinceTick = Long.MAX_VALUE;
-            worker.hasReported = true;
-            if (hasAdvanced) {
-                advancedAtTick = tickCount;
+    /** Offers {@code change} to the workers, in place of any earlier one. {@code onStaged} never runs within this call. */
+    public void stageChange(StagedChange change, Runnable onStaged) {
+        long deadlineNanos =
+                replica.getLoop().nanoTime() + BASE_TIMEOUT_NANOS + computeAllowanceNanos(change.version());
+        staging = new Staging(change, new Wait(deadlineNanos, isLarge(change.version().getInfo()), worker -> worker.hasStaged(change.getId())), onStaged);
+        update();
+    }
+
+    /** Called once the staged change is committed, refused or forgotten. */
+    public void endStaging() {
+        staging = null;
+    }
+
+    public @Nullable StagedChange getStagedChange() {
+        return staging == null ? null : staging.change();
+    }
+
+    public void onReadiness(String senderId, Readiness readiness) {
+        if (!workers.addReport(senderId, readiness)) {
+            return;
+        }
+        advancedAtTick = workers.getTickCount();
+        if (!isUpdateScheduled) {
+            isUpdateScheduled = true;
+            replica.getLoop().schedule(UPDATE_DELAY_PER_WORKER_NANOS * workers.getCount(), () -> {
+                isUpdateScheduled = false;
                 update();
-            }
+            });
         }
     }
 
@@ -169,160 +173,77 @@ public final class Activator {
     public void update() {
         CatalogState state = replica.getState();
         long now = replica.getLoop().nanoTime();
-        if (state.getPublishedVersion() > state.activeVersion()) {
+        if (state.getPublishedVersion() > state.activeVersion() || staging != null) {
             announceUntilNanos = now + FOLLOW_UP_NANOS;
         }
         boolean isLeader = replica.canPropose();
         // A replica that leads from its start is busy with the workers' subscriptions.
         if (isLeader && wasFollower) {
-            connectToWorkers(state);
+            workers.connectToWorkers();
         }
         wasFollower = !isLeader && (wasFollower || !replica.isLeader()) && replica.isCurrent();
         if (!isLeader || now >= announceUntilNanos) {
-            pendingByVersion.clear();
+            waitByVersion.clear();
             return;
         }
-        pendingByVersion.headMap(state.activeVersion(), true).clear();
+        updateCounter.increment();
+        waitByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
-            pendingByVersion.computeIfAbsent(
+            waitByVersion.computeIfAbsent(
                     stored.getInfo().getVersion(),
-                    _ -> new PendingVersion(
-                            tickCount, now, computeDeadlineNanos(stored, now), isLarge(stored.getInfo())));
+                    _ -> createWait(stored, now));
         }
-        announce(state, now);
-        pendingByVersion.descendingMap().forEach((version, pending) -> {
-            if (!isActivating
-                    && replica.barrier().hasRecordedVersion(version)
-                    && (now >= pending.deadlineNanos || hasEnoughHolders(version, pending))) {
-                activate(version);
+        workers.pollWorkers(getStagedChange());
+        waitByVersion.descendingMap().forEach((version, wait) -> {
+            if (!isActivating && replica.barrier().hasRecordedVersion(version) && wait.canEnd(now)) {
+                activateVersion(version);
             }
         });
+        if (staging != null
+                && staging.onStaged() != null
+                && staging.holderWait().canEnd(now)) {
+            replica.getLoop().execute(staging.onStaged());
+            staging = new Staging(staging.change(), staging.holderWait(), null);
+        }
         if (!isTickScheduled) {
             isTickScheduled = true;
             replica.getLoop().schedule(TICK_NANOS, () -> {
                 isTickScheduled = false;
-                tickCount++;
+                workers.advanceTick();
                 update();
             });
         }
     }
 
-    private static boolean isLarge(VersionInfo info) {
-        return (info.getVersion() > 1 && info.getMatchingVersion() != 0)
-                || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount()
-                        > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
-    }
+/** Activating a version also activates those before it, which workers index first, so their conditions apply too. */
+ private Wait createWait(StoredVersion stored, long now) {
+ long version = stored.getInfo().getVersion();
+ Map.Entry<Long, Wait> previous = waitByVersion.lowerEntry(version);
+ long previousDeadlineNanos = previous == null ? now : previous.getValue().deadlineNanos;
+ boolean followsRejoins = previous != null && previous.getValue().expectsRejoins;
+ Predicate<JoinWorkers.Worker> isHolder = worker -> worker.holdsVersion(version);
+ if (staging != null && replica.stateMachine().isStagedVersion(staging.change().getId(), stored)) {
+ long minDeadlineNanos = Math.max(previousDeadlineNanos, now + MIN_STAGED_TIMEOUT_NANOS);
+ return new Wait(Math.max(staging.holderWait().deadlineNanos, minDeadlineNanos), followsRejoins, isHolder);
+ }
+ return new Wait(Math.max(now + BASE_TIMEOUT_NANOS, previousDeadlineNanos) + computeAllowanceNanos(stored), followsRejoins || isLarge(stored.getInfo()), isHolder);
+ }
 
-    /** Activating a version also activates those before it, which workers index first, so their timeouts must pass too. */
-    private long computeDeadlineNanos(StoredVersion stored, long now) {
+ private static boolean isLarge(VersionInfo info) {
+ return (info.getVersion() > 1 && info.getMatchingVersion() != 0)
+ || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
+ }
+
+    private static long computeAllowanceNanos(StoredVersion stored) {
         VersionInfo info = stored.getInfo();
-        Map.Entry<Long, PendingVersion> previous = pendingByVersion.lowerEntry(info.getVersion());
         int compiledRuleCount =
                 info.getMatchingVersion() != 0 ? info.getRuleCount() : info.getAddedCount() + info.getModifiedCount();
-        long previousRemainingNanos = previous == null ? 0 : previous.getValue().deadlineNanos - now;
-        return now
-                + Math.max(BASE_TIMEOUT_NANOS, previousRemainingNanos)
-                + Math.max(
-                        TIMEOUT_PER_RULE_NANOS * compiledRuleCount,
-                        TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
+        return Math.max(
+                TIMEOUT_PER_RULE_NANOS * compiledRuleCount,
+                TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
     }
 
-    /** Opening the connections would otherwise delay a new leader's first change. Workers do not answer this message. */
-    private void connectToWorkers(CatalogState state) {
-        workerById
-                .keySet()
-                .forEach(id -> sendAnnouncement(state, id, replica.node().nodeId(), /* requestsReadiness= */ false));
-    }
-
-    private void sendAnnouncement(CatalogState state, String workerId, String sourceId, boolean requestsReadiness) {
-        Announcement.Builder announcement =
-                state.createAnnouncement(sourceId).setIsCurrent(true).setReadinessRequested(requestsReadiness);
-        CatalogMessages.send(
-                replica.node().network().getPeer(workerId),
-                CatalogMessage.newBuilder().setAnnouncement(announcement));
-    }
-
-    private void announce(CatalogState state, long now) {
-        long head = state.headVersion();
-        // The leader is sure to have the delta; a large one is worth a retry at a follower that does not have it yet.
-        boolean isLarge = state.getVersion(head).getDelta().size() > BlobTransfers.MAX_INLINE_BYTES;
-        workerById.forEach((id, worker) -> {
-            if (!worker.needsAnnouncement(state, now)) {
-                return;
-            }
-            worker.announcedVersion = head;
-            worker.announcedNanos = now;
-            worker.silentSinceTick = Math.min(worker.silentSinceTick, tickCount);
-            String sourceId = isLarge
-                    ? replicaIds.get(replica.getLoop().random().nextInt(replicaIds.size()))
-                    : replica.node().nodeId();
-            sendAnnouncement(state, id, sourceId, /* requestsReadiness= */ true);
-        });
-    }
-
-    /** Rebases and rescreens follow a change, so holders that can carry the load still wait briefly for others. */
-    private boolean hasEnoughHolders(long version, PendingVersion pending) {
-        List<JoinWorker> workers = workerById.values().stream()
-                .filter(worker -> !worker.isDraining)
-                .toList();
-        List<JoinWorker> responsiveWorkers = listResponsive(workers, version, MAX_SILENT_TICK_COUNT);
-        if (2 * responsiveWorkers.size() < workers.size()) {
-            responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
-        }
-        boolean isMajoritySilent = 2 * responsiveWorkers.size() < workers.size();
-        // The allowance for the change's size is needed only if no undrained worker shows how long the indexing takes.
-        long waitStartNanos =
-                responsiveWorkers.isEmpty() ? pending.deadlineNanos - BASE_TIMEOUT_NANOS : pending.startNanos;
-        if (responsiveWorkers.isEmpty()) {
-            // Coordinators now use the drained workers.
-            workers = List.copyOf(workerById.values());
-            responsiveWorkers = listResponsive(workers, version, MAX_MAJORITY_SILENT_TICK_COUNT);
-            isMajoritySilent |= 2 * responsiveWorkers.size() < workers.size();
-        }
-        if (isMajoritySilent && replica.getLoop().nanoTime() < waitStartNanos + MAJORITY_SILENT_TIMEOUT_NANOS) {
-            return false;
-        }
-        // A worker counts as saturated until it answers, and as one of average capacity until its first answer.
-        double meanCores = workers.stream()
-                .filter(worker -> worker.hasReported)
-                .mapToDouble(worker -> worker.capacityCores)
-                .average()
-                .orElse(0);
-        double totalCores = 0;
-        double busyCores = 0;
-        double holderCores = 0;
-        for (JoinWorker worker : responsiveWorkers) {
-            double cores = worker.hasReported ? worker.capacityCores : meanCores;
-            totalCores += cores;
-            busyCores += worker.readyVersion >= version || worker.silentSinceTick == Long.MAX_VALUE
-                    ? worker.busyCores
-                    : cores;
-            holderCores += worker.readyVersion >= version ? worker.capacityCores : 0;
-        }
-        // Each poll briefly raises busyCores, which must not prolong the wait.
-        if (holderCores
-                <= responsiveWorkers.stream()
-                        .mapToDouble(worker -> worker.busyCores)
-                        .sum()) {
-            pending.restartGrace(advancedAtTick);
-        }
-        double spareShare = tickCount < pending.graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
-        boolean expectsRejoins = tickCount < pending.rejoinGraceEndTick
-                && pendingByVersion.headMap(version, true).values().stream().anyMatch(earlier -> earlier.isLarge);
-        double spareCores = Math.max(spareShare * (totalCores - busyCores), expectsRejoins ? busyCores : 0);
-        double requiredCores = Math.min(busyCores + spareCores, (1 - TOLERATED_CAPACITY_LOSS) * totalCores);
-        return holderCores > requiredCores
-                || responsiveWorkers.stream().allMatch(worker -> worker.readyVersion >= version);
-    }
-
-    private List<JoinWorker> listResponsive(List<JoinWorker> workers, long version, int maxSilentTickCount) {
-        return workers.stream()
-                .filter(worker ->
-                        worker.readyVersion >= version || worker.silentSinceTick > tickCount - maxSilentTickCount)
-                .toList();
-    }
-
-    private void activate(long version) {
+    private void activateVersion(long version) {
         isActivating = true;
         ByteString command = CatalogState.createCommand()
                 .setBaseState(replica.getState().getId())

@@ -66,6 +66,11 @@ final class ChunkRelay {
         new Download(origin, blob, blob.getInlineContent(), onContent, onFailure).resume(this);
     }
 
+    /** Makes the download of {@code blobId} try {@code proxyId} after this node's ancestors, and before the origin. */
+    void addProxy(long blobId, String proxyId) {
+        useBlob(blobId).ancestorIds.addLast(proxyId);
+    }
+
     /** Stops serving a blob that may be damaged. */
     void evictBlob(long blobId) {
         CachedBlob blob = blobById.get(blobId);

@@ -10,8 +10,6 @@ import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.VersionTransfer;
 import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
-import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 record ReceivedVersion(VersionTransfer transfer, ByteString content, HeldVersions.@Nullable Entry base) {
     /** Throws {@link IllegalStateException} if the content is damaged. */
-    HeldVersions.Entry buildEntry(IndexCache indexCache, List<String> scorerNames, Runnable checkpoint) {
+    HeldVersions.Entry buildEntry(IndexCache indexCache, Runnable checkpoint) {
+        verifyContent(base == null ? ByteString.EMPTY : base.id().getContentHash());
+        RuleIndex index = indexCache.getIndex(
+                transfer.getId().getContentHash(),
+                () -> base == null ? buildIndex() : applyTo(base.index(), checkpoint));
+        return new HeldVersions.Entry(transfer.getId(), index, content.size());
+    }
+
+    /** Throws {@link IllegalStateException} unless the content leads from {@code baseHash} to the transfer's hash. */
+    void verifyContent(ByteString baseHash) {
         ProtocolVersions.RELEASE.checkClusterVersion(transfer.getClusterVersion());
         ByteString contentHash = transfer.getId().getContentHash();
-        ByteString baseHash = base == null ? ByteString.EMPTY : base.id().getContentHash();
         boolean isIntact;
-        Supplier<RuleIndex> build = () -> compileDelta(scorerNames, checkpoint);
         if (transfer.hasCompiledChecksum()) {
             isIntact = CompiledDeltas.computeChecksum(baseHash, contentHash, content) == transfer.getCompiledChecksum();
-            build = () -> CompiledDeltas.apply(requireNonNull(base).index(), content, checkpoint);
         } else if (transfer.getFullChecksum().isEmpty()) {
             isIntact = ContentHashes.extend(baseHash, content).equals(contentHash);
         } else {
@@ -38,19 +42,27 @@ record ReceivedVersion(VersionTransfer transfer, ByteString content, HeldVersion
         if (!isIntact) {
             throw new IllegalStateException("the %d bytes do not match their hash".formatted(content.size()));
         }
-        return new HeldVersions.Entry(transfer.getId(), indexCache.getIndex(contentHash, build), content.size());
     }
 
-    private RuleIndex compileDelta(List<String> scorerNames, Runnable checkpoint) {
+    /** Applies a verified delta. Throws {@link IllegalStateException} if it was compiled for other scorers than those of {@code index}. */
+    RuleIndex applyTo(RuleIndex index, Runnable checkpoint) {
+        if (transfer.hasCompiledChecksum()) {
+            if (!index.getScorerNames().equals(requireNonNull(base).index().getScorerNames())) {
+                throw new IllegalStateException(
+                        "the delta was compiled for other scorers than " + index.getScorerNames());
+            }
+            return CompiledDeltas.apply(index, content, checkpoint);
+        }
         RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), content);
-        // Without a base, the worker is starting or lagging, and has no queries to leave CPU for.
-        return base == null
-                ? RuleIndex.build(
-                        CatalogCodec.viewUpserts(delta),
-                        scorerNames,
-                        MatchingVersion.fromNumber(transfer.getMatchingVersion()))
-                : base.index()
-                        .withScorerNames(scorerNames, checkpoint)
-                        .apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
+        return index.withScorerNames(transfer.getScorerNamesList(), checkpoint)
+                .apply(CatalogCodec.viewUpserts(delta), delta.getDeletedIdsList(), checkpoint);
+    }
+
+    /** Without a base, the worker is starting or lagging, and has no queries to leave CPU for. */
+    private RuleIndex buildIndex() {
+        return RuleIndex.build(
+                CatalogCodec.viewUpserts(CatalogCodec.parse(RuleDelta.parser(), content)),
+                transfer.getScorerNamesList(),
+                MatchingVersion.fromNumber(transfer.getMatchingVersion()));
     }
 }

@@ -48,6 +48,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     private final IndexCache indexCache;
     private final BlobTransfers blobs;
     private final ChunkRelay relay;
+    private final StagedChangeReceiver staging;
     private final HeldVersions held = new HeldVersions();
 
     /** The offers of deltas that arrived before the worker held their base. */
@@ -77,12 +78,18 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     private record Offer(Peer source, VersionTransfer transfer) {}
 
-    public RuleSubscription(NodeContext context, BackgroundExecutor background, IndexCache indexCache) {
+    /** {@code stagingExecutor} indexes large changes before their commit, while {@code background} indexes those that overtake them. */
+    public RuleSubscription(
+            NodeContext context,
+            BackgroundExecutor background,
+            BackgroundExecutor stagingExecutor,
+            IndexCache indexCache) {
         this.indexCache = indexCache;
         this.context = context;
         this.background = background;
         blobs = new BlobTransfers(context.loop());
         relay = new ChunkRelay(context);
+        staging = new StagedChangeReceiver(context, stagingExecutor, indexCache, relay, new StagingWorker());
         context.metrics().registerGauge("rule_version", () -> (double) getNewestVersion());
     }
 
@@ -161,6 +168,7 @@ public final class RuleSubscription implements Component, RuleVersions {
         activeVersion = Math.max(activeVersion, announcement.getPosition().getActiveVersion());
         hasCurrentAnnouncement |= announcement.getIsCurrent();
         held.evict(activeVersion, context.loop().nanoTime());
+        staging.onAnnouncement(sender, announcement);
         if (announcement.getReadinessRequested()) {
             leader = sender;
             reportReadiness(loadSource.get());
@@ -172,7 +180,13 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     private void catchUp(Peer source) {
         hasCaughtUp |= hasCurrentAnnouncement && getNewestVersion() >= activeVersion;
-        if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
+        StagedIndex staged = staging.getStagedIndex();
+        if (installingVersion == 0 && staged.providesVersion(getNewestVersion() + 1)) {
+            cancelFetch();
+            if (staged.getState() == StagedIndex.State.BUILT) {
+                installStagedIndex(source, staged);
+            }
+        } else if (getNewestVersion() < headVersion && fetchTimeout == null && installingVersion == 0) {
             Offer offer = offerByVersion.remove(getNewestVersion() + 1);
             if (offer == null) {
                 fetch(source, MIN_FETCH_TIMEOUT_NANOS);
@@ -180,6 +194,29 @@ public final class RuleSubscription implements Component, RuleVersions {
                 startInstall(offer.source(), offer.transfer());
             }
         }
+    }
+
+    private void cancelFetch() {
+        if (fetchTimeout != null) {
+            fetchTimeout.cancel();
+            fetchTimeout = null;
+        }
+    }
+
+    private void installStagedIndex(Peer source, StagedIndex staged) {
+        installingVersion = getNewestVersion() + 1;
+        WorkerLoad load = staged.getLoadBeforeBuild();
+        background.submit(
+                staged.createCompletion(indexCache, () -> background.pace(load.getUtilization())),
+                entry -> {
+                    staged.discard();
+                    install(source, entry, load);
+                },
+                exception -> {
+                    LOG.warn("cannot complete the staged index of rule version={}", installingVersion, exception);
+                    staged.discard();
+                    retry(source, MIN_FETCH_TIMEOUT_NANOS);
+                });
     }
 
     private void fetch(Peer source, long timeoutNanos) {
@@ -210,11 +247,12 @@ public final class RuleSubscription implements Component, RuleVersions {
         long version = transfer.getId().getVersion();
         long newestVersion = getNewestVersion();
         boolean isFull = !transfer.getFullChecksum().isEmpty();
-        if (!isFull && version > newestVersion + 1 && version <= newestVersion + VersionServer.MAX_OFFER_COUNT) {
+        if (!transfer.getStagedBaseHash().isEmpty()) {
+            staging.onTransfer(source, transfer);
+        } else if (!isFull && version > newestVersion + 1 && version <= newestVersion + VersionServer.MAX_OFFER_COUNT) {
             offerByVersion.put(version, new Offer(source, transfer));
         } else if (fetchTimeout != null && (isFull ? version > newestVersion : version == newestVersion + 1)) {
-            fetchTimeout.cancel();
-            fetchTimeout = null;
+            cancelFetch();
             startInstall(source, transfer);
         }
     }
@@ -227,12 +265,15 @@ public final class RuleSubscription implements Component, RuleVersions {
             return;
         }
         HeldVersions.Entry base = transfer.getFullChecksum().isEmpty() ? held.find(getNewestVersion()) : null;
-        List<String> scorerNames = transfer.getScorerNamesList();
+
         WorkerLoad load = loadSource.get();
         Runnable checkpoint = () -> background.pace(load.getUtilization());
         Consumer<ByteString> build = delta -> background.submit(
-                () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, scorerNames, checkpoint),
-                entry -> install(source, entry, load),
+                () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, checkpoint),
+                entry -> {
+                    staging.getStagedIndex().addLaterVersion(new ReceivedVersion(transfer, delta, base));
+                    install(source, entry, load);
+                },
                 exception -> {
                     LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
                     hasInstallFailed = true;
@@ -255,6 +296,9 @@ public final class RuleSubscription implements Component, RuleVersions {
         offerByVersion.headMap(getNewestVersion(), true).clear();
         reportReadiness(loadBeforeBuild);
         catchUp(source);
+        if (leader != null) {
+            staging.fetchChange(leader);
+        }
     }
 
     private void retry(Peer failedSource, long delayNanos) {
@@ -266,14 +310,48 @@ public final class RuleSubscription implements Component, RuleVersions {
         if (leader != null) {
             float capacityCores = load.getSpeed() * load.getParallelism();
             // The speed of a worker without queries drifts to its nominal one, but this shows that it is far slower.
-            boolean isLagging = installingVersion != 0 && installingVersion <= activeVersion;
+            StagedIndex staged = staging.getStagedIndex();
+            long nextVersion =
+                    staged.providesVersion(getNewestVersion() + 1) ? getNewestVersion() + 1 : installingVersion;
+            boolean isLagging = nextVersion != 0 && nextVersion <= activeVersion;
+            // A worker that has given up the staged change must not delay the commit, after which it fetches the
+            // version.
+            boolean hasStaged =
+                    staged.getState() == StagedIndex.State.BUILT || staged.getState() == StagedIndex.State.DISCARDED;
             CatalogMessages.send(
                     leader,
                     CatalogMessage.newBuilder()
                             .setReadiness(Readiness.newBuilder()
                                     .setNewestVersion(getNewestVersion())
+                                    .setStagedId(hasStaged ? staged.getOffer().getId() : 0)
                                     .setCapacityCores(isLagging ? 0 : capacityCores)
                                     .setBusyCores(capacityCores * load.getUtilization())));
+        }
+    }
+
+    private final class StagingWorker implements StagedChangeReceiver.Worker {
+        @Override
+        public HeldVersions.@Nullable Entry findNewestEntry() {
+            return held.find(getNewestVersion());
+        }
+
+        @Override
+        public WorkerLoad getLoad() {
+            return loadSource.get();
+        }
+
+        @Override
+        public boolean tryReleaseHeap() {
+            return held.tryReleaseHeap(
+                    maxHeldBytes, activeVersion, context.loop().nanoTime());
+        }
+
+        @Override
+        public void onStagingEnded(Peer source) {
+            StagedIndex staged = staging.getStagedIndex();
+            reportReadiness(
+                    staged.getState() == StagedIndex.State.BUILT ? staged.getLoadBeforeBuild() : loadSource.get());
+            catchUp(source);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicaContext;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.history.StagedChange;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Blob;
@@ -17,6 +18,8 @@ import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.VersionTransfer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +32,31 @@ public final class VersionServer {
     private static final int MAX_DELTA_LAG = 8;
 
     private final ReplicaContext replica;
+    private final Supplier<@Nullable StagedChange> stagedChange;
 
     /** The workers that wait for the encoding of the active version, which is computed once for all of them. */
     private final Map<String, Peer> waitingWorkerById = new LinkedHashMap<>();
 
-    public VersionServer(ReplicaContext replica) {
+    public VersionServer(ReplicaContext replica, Supplier<@Nullable StagedChange> stagedChange) {
+        this.stagedChange = stagedChange;
         this.replica = replica;
     }
 
     public void onFetch(Peer worker, FetchVersion held) {
+        if (held.getStagedId() == 0) {
+            sendNextVersions(worker, held);
+            return;
+        }
+        StagedChange staged = stagedChange.get();
+        if (staged != null && staged.getId() == held.getStagedId() && worker.isWritable()) {
+            send(
+                    worker,
+                    offerDelta(staged.version(), staged.compiled(), held.getCompiledFormat())
+                            .setStagedBaseHash(staged.base().getContentHash()));
+        }
+    }
+
+    private void sendNextVersions(Peer worker, FetchVersion held) {
         CatalogState state = replica.getState();
         long version = held.getVersion();
         if (version < 0 || version >= state.getPublishedVersion() || !worker.isWritable()) {
@@ -50,7 +69,12 @@ public final class VersionServer {
                 && lag <= (version == 0 ? 1 : MAX_DELTA_LAG)) {
             long lastVersion = Math.min(state.getPublishedVersion(), version + MAX_OFFER_COUNT);
             for (long next = version + 1; next <= lastVersion && hasDelta(state, next); next++) {
-                send(worker, offerDelta(state.getVersion(next), held.getCompiledFormat()));
+                send(
+                        worker,
+                        offerDelta(
+                                state.getVersion(next),
+                                replica.stateMachine().getCompiledDelta(),
+                                held.getCompiledFormat()));
             }
         } else if (selectFullVersion(state, version) > version) {
             if (waitingWorkerById.isEmpty()) {
@@ -69,13 +93,13 @@ public final class VersionServer {
                 && (version == 1 || state.getMatchingVersion(version) == state.getMatchingVersion(version - 1));
     }
 
-    private VersionTransfer.Builder offerDelta(StoredVersion stored, String compiledFormat) {
+    private VersionTransfer.Builder offerDelta(StoredVersion stored, CompiledDelta compiled, String compiledFormat) {
         ByteString hash = stored.getInfo().getContentHash();
         VersionTransfer.Builder transfer = VersionTransfer.newBuilder()
                 .setId(VersionId.newBuilder()
                         .setVersion(stored.getInfo().getVersion())
                         .setContentHash(hash));
-        CompiledDelta compiled = replica.stateMachine().getCompiledDelta();
+
         if (compiled.getContentHash().equals(hash) && compiled.getFormat().equals(compiledFormat)) {
             return transfer.setCompiledChecksum(compiled.getChecksum())
                     .setDelta(replica.blobs().offer(CompiledDeltas.getBlobId(compiled), compiled.getContent()));

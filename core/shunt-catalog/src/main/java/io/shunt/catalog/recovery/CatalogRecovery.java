@@ -172,7 +172,8 @@ public final class CatalogRecovery {
                                     "most nodes outside the catalog have not recorded the recovery; start them, and repeat it"));
                 }
             } else if (phase == Phase.PROMISING) {
-                if (hasTimedOut || findMissingQuorum(content) == null) {
+                // A node may have acted on a topology that only it has recorded.
+                if (hasTimedOut || (survey.haveAllAnsweringNodesGranted() && findMissingQuorum(content) == null)) {
                     phase = Phase.WAITING_FOR_DISK;
                     // The earlier generation may have committed more until the promises.
                     generations.readLog(this::recordSeed);
@@ -219,6 +220,7 @@ public final class CatalogRecovery {
         private void recordSeed(LogContent latestContent) {
             // The log of a generation that has started meanwhile may still be empty.
             LogContent finalContent = latestContent.stored().topology().getEpoch() == 0 ? content : latestContent;
+            survey.addLog(finalContent);
             RecoveryResult refusal = findRefusal(finalContent);
             if (isOvertaken() || generations.isSwitching()) {
                 phase = Phase.PROMISING;

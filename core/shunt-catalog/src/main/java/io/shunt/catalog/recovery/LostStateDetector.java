@@ -83,20 +83,25 @@ public final class LostStateDetector {
                 && message.getLostStateReport().getGenerationNumber() == getGenerationNumber()) {
             log.halt(message.getLostStateReport().getReason());
         } else if (message.hasReply()) {
-            uncheckedReplyById.put(sender.getId(), message.getReply());
-            compareRecords();
+            uncheckedReplyById.compute(
+                    sender.getId(), (_, _) -> lacksRecord(message.getReply()) ? message.getReply() : null);
+            advancePhase();
         }
     }
 
     /** Called after each change of the state or of the leader. */
     public void compareRecords() {
+        uncheckedReplyById.values().removeIf(reply -> !lacksRecord(reply));
+        advancePhase();
+    }
+
+    private void advancePhase() {
         if (log.getUnreadyReason() != null || stateMachine.getCatalogId() == 0) {
             survey.cancel();
             uncheckedReplyById.clear();
             phase = Phase.WAITING_FOR_LOG;
             return;
         }
-        uncheckedReplyById.values().removeIf(reply -> !lacksRecord(reply));
         if (phase == Phase.WAITING_FOR_LOG) {
             phase = Phase.SURVEYING;
             startSurvey();

@@ -2,6 +2,7 @@ package io.shunt.catalog.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.Generations;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
@@ -129,6 +130,21 @@ final class WitnessSurvey {
                         .values()
                         .stream()
                         .anyMatch(epoch -> epoch >= newest.getEpoch());
+    }
+
+    boolean haveAllAnsweringNodesGranted() {
+        return grantingIds.containsAll(answeredIds);
+    }
+
+    /**
+     * Adopts the log's last topology, which a silent node may have acted on, unless a witness has recorded one that the log has
+     * not applied. It may be uncommitted, but then no other successor of the applied one was acknowledged.
+     */
+    void addLog(LogContent log) {
+        if (!Generations.isNewer(summary.getTopology(), log.applied().topology())
+                && Generations.isNewer(log.stored().topology(), summary.getTopology())) {
+            summary.setTopology(log.stored().topology());
+        }
     }
 
     boolean hasRecord(String nodeId) {

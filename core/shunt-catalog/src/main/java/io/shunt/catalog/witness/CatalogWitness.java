@@ -67,13 +67,19 @@ public final class CatalogWitness implements Component {
         topologyHash = CatalogState.identifyTopology(record.getTopology()).getTopologyHash();
     }
 
-    /** Returns whether the recorded topology is of a later generation than {@code topology}, or of another history. */
+    /** Returns whether the node must not act on {@code topology}: it has promised a later generation, or recorded another history. */
     public boolean conflictsWith(Topology topology) {
         ClusterState state = topology.getState();
         ClusterState recorded = record.getTopology();
         CatalogGeneration generation = Generations.getGeneration(state);
         if (state.getEpoch() == 0 || !record.hasTopology()) {
             return false;
+        }
+        if (generation.getNumber() < record.getGeneration().getNumber()
+                && Generations.isNewer(state, recorded)
+                && hasPromised()) {
+            // The recovery has taken the recorded topology for this node's last.
+            return true;
         }
         if (generation.equals(Generations.getGeneration(recorded))) {
             return state.getEpoch() >= recorded.getEpoch() && findLostRevocation(state) != 0;
@@ -82,6 +88,11 @@ public final class CatalogWitness implements Component {
         return !Generations.isNewer(state, recorded)
                 || (generation.getNumber() == 0
                         && Lineages.getOriginalCatalogId(state) != Lineages.getOriginalCatalogId(recorded));
+    }
+
+    private boolean hasPromised() {
+        return Generations.isRecoverySuccessor(
+                record.getGeneration(), record.getTopology().getGeneration());
     }
 
     private long findLostRevocation(ClusterState topology) {
@@ -113,7 +124,7 @@ public final class CatalogWitness implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
-        if (hasConflict) {
+        if (hasConflict && !hasPromised()) {
             return "this node has recorded a later or unrelated catalog history; run shunt catalog recover, or discard the record by starting the node on an empty disk";
         }
         return record.getGeneration().getNumber()

@@ -179,6 +179,10 @@ public final class WitnessQuorum implements Component {
         return witness != null && witness.peer.equals(peer) ? witness : null;
     }
 
+    private long getGenerationNumber() {
+        return log.getGeneration(stateMachine.getCatalogId()).getNumber();
+    }
+
     private Round startRound(Round round) {
         roundById.put(round.request.getId(), round);
         round.sendBatch();
@@ -231,6 +235,7 @@ public final class WitnessQuorum implements Component {
         final WitnessRequest.Builder request;
         final Map<String, WitnessReply> replyById = new TreeMap<>();
         private final Deque<Witness> sendQueue = new ArrayDeque<>();
+        private final long generationNumber = getGenerationNumber();
         private int passCount;
         private Cancellable timer = () -> {};
 
@@ -247,6 +252,12 @@ public final class WitnessQuorum implements Component {
         }
 
         void sendBatch() {
+            // The witnesses would take a position of the earlier log for one of the next, which no replica then
+            // reaches.
+            if (generationNumber != getGenerationNumber()) {
+                cancel();
+                return;
+            }
             if (sendQueue.isEmpty()) {
                 boolean isFirstPass = passCount++ == 0;
                 // The first pass asks little more than a majority, and prefers those that answer.
