@@ -119,7 +119,7 @@ public final class ClusterDirectory {
 
     /** Gives a token to a directory that {@code cluster init} prepared, before its first node starts. The caller holds the lock. */
     void createFirstToken() throws IOException {
-        if (getConfig().localTokens().isEmpty() && Files.notExists(root.resolve("data"))) {
+        if (getConfig().localTokens().isEmpty() && (Files.notExists(root.resolve("data")) || Files.notExists(file.getAdminTokenFile()))) {
             replaceToken(Tokens.generateToken());
         }
     }
