@@ -54,6 +54,8 @@ Reading the code, recording clients' histories on real processes, and giving the
 | A replica announced its recovered generation before the seed was durable. After its crash, every replica had an empty log | Random faults | It announces afterwards |
 | A late witness no longer stopped old disks that had passed its version, or had repeated only its newest revocation. 0.3.0 did | The deleted tests | It reports the head that a request replaces, and any lost revocation |
 
+Seals from three replicas to five and back, with a replica killed or paused at each, and an upgrade from 0.3.0 with a seal and a recovery, kept P1 to P4 for 5,796 screens and 722 changes on real processes.
+
 The checker took the predecessor of a version to be the next lower number, and reported 56 right recalls as wrong.
 
 Still open: a survey's replies and its seed each carry the whole topology to or from every node, which is quadratic in bytes. If only silent nodes have an unacknowledged change of a group, a recovery still loses it,

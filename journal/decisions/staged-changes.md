@@ -27,6 +27,18 @@ Only the leader has the content before the commit, and it would serve all 16 roo
 After 60 ms the leader also asks a silent worker through a follower, which relays the report. Silence then means that the worker is down, so the allowance for the size is gone, and the long wait applies once
 to each outage instead of to each version. Reports trigger a check at most once in 10 µs times the number of workers, which makes the leader's work for each report constant.
 
+## Measured
+
+Real processes on four shared cores without CPU limits: three replicas, three rule workers, no queries, and a ban 200 ms after each acknowledged one. Each cell lists one cluster's runs. The builds also differ by unrelated changes.
+
+| Change | Before: import, s | Slowest ban, ms | Staged: import, s | Slowest ban, ms |
+| --- | --- | --- | --- | --- |
+| 20,000 rules, no bans | 0.64, 0.67, 0.69 | | 0.80, 0.90, 0.85 | |
+| 20,000 rules | 0.90, 0.76 | 455, 332 | 1.30, 1.34 | 382, 330 |
+| 100,000 rules | 3.40, 5.27 | 2,165, 2,632 | 5.50, 6.13 | 1,355, 1,377 |
+
+Idle workers index 20,000 rules so fast that staging gains nothing there, and it makes the import slower. The first ban after an import took 21 to 91 ms.
+
 ## What failed
 
 - A worker whose download of the staged change failed first reported it as staged, so as not to delay the commit. The ban was then behind the large change again. It now repeats the download.

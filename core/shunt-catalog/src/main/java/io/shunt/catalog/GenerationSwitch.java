@@ -144,11 +144,11 @@ public final class GenerationSwitch {
     }
 
     void onProbe(Peer sender, CatalogGeneration generation) {
- recordHeartbeat(sender);
- // A peer leaves its log for the announced generation, whose only seed may not be durable yet.
- if (isSwitching) {
- return;
- }
+        recordHeartbeat(sender);
+        // A peer leaves its log for the announced generation, whose only seed may not be durable yet.
+        if (isSwitching) {
+            return;
+        }
         if (generation.getNumber()
                 < listener.getKnownPin().topology().getState().getGeneration().getNumber()) {
             announceGeneration(sender);

@@ -429,20 +429,21 @@ class RecoverCommandTest {
     }
 
     @Test
- void crashBeforeTheSeedIsDurableLeavesThePeersTheirLogs() {
- cluster.getLog(1).halt("stopped");
- var _ = cluster.startRecovery("catalog-0", null);
- cluster.runUntil(() -> "starting the next generation".equals(cluster.getLog(0).haltReason));
- cluster.scheduler.runFor(Duration.ofMillis(400));
+    void crashBeforeTheSeedIsDurableLeavesThePeersTheirLogs() {
+        cluster.getLog(1).halt("stopped");
+        var _ = cluster.startRecovery("catalog-0", null);
+        cluster.runUntil(() -> "starting the next generation".equals(cluster.getLog(0).haltReason));
+        cluster.scheduler.runFor(Duration.ofMillis(400));
 
- cluster.restart("catalog-0");
- cluster.scheduler.runFor(Duration.ofSeconds(5));
+        cluster.restart("catalog-0");
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
 
- assertThat(cluster.await(cluster.startRecovery("catalog-1", null)).getVersion()).isEqualTo(2);
- assertThat(listRuleIds()).containsExactly("coral", "ivory");
- }
+        assertThat(cluster.await(cluster.startRecovery("catalog-1", null)).getVersion())
+                .isEqualTo(2);
+        assertThat(listRuleIds()).containsExactly("coral", "ivory");
+    }
 
- /** Lasts until a node restarts. */
+    /** Lasts until a node restarts. */
     private void stepClocks(Duration offset) {
         cluster.nodeById.values().forEach(node -> node.getLoop().stepWallClock(offset.toMillis()));
     }

@@ -119,7 +119,8 @@ public final class ClusterDirectory {
 
     /** Gives a token to a directory that {@code cluster init} prepared, before its first node starts. The caller holds the lock. */
     void createFirstToken() throws IOException {
-        if (getConfig().localTokens().isEmpty() && (Files.notExists(root.resolve("data")) || Files.notExists(file.getAdminTokenFile()))) {
+        if (getConfig().localTokens().isEmpty()
+                && (Files.notExists(root.resolve("data")) || Files.notExists(file.getAdminTokenFile()))) {
             replaceToken(Tokens.generateToken());
         }
     }

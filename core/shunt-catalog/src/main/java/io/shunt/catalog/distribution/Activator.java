@@ -40,15 +40,15 @@ public final class Activator {
     private static final int MAX_GRACE_TICK_COUNT = 15;
 
     /**
- * Sweeps join their cached rows again after a large change, which can double the load. The holders then need that
- * capacity too, for at most this many ticks after they have the capacity for the present load.
- */
- private static final int MAX_REJOIN_GRACE_TICK_COUNT = 50;
+     * Sweeps join their cached rows again after a large change, which can double the load. The holders then need that
+     * capacity too, for at most this many ticks after they have the capacity for the present load.
+     */
+    private static final int MAX_REJOIN_GRACE_TICK_COUNT = 50;
 
- /** A change is large if it has over this many rules, and over a hundredth of the catalog. */
- private static final int MAX_SMALL_RULE_COUNT = 100;
+    /** A change is large if it has over this many rules, and over a hundredth of the catalog. */
+    private static final int MAX_SMALL_RULE_COUNT = 100;
 
- /** Even a saturated fleet may lose this share of its capacity. */
+    /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
     /** A wait ends after this long, and longer for a large change, even if that costs misses. */
@@ -84,17 +84,17 @@ public final class Activator {
         final long startTick = workers.getTickCount();
         final long deadlineNanos;
         final boolean expectsRejoins;
- final Predicate<JoinWorkers.Worker> isHolder;
+        final Predicate<JoinWorkers.Worker> isHolder;
         /** Until then, the holders must have almost all the capacity. */
         long graceEndTick;
 
         /** Until then, the holders must have the capacity for twice the load. */
- long rejoinGraceEndTick;
+        long rejoinGraceEndTick;
 
- boolean lacksHolders;
+        boolean lacksHolders;
 
         Wait(long deadlineNanos, boolean expectsRejoins, Predicate<JoinWorkers.Worker> isHolder) {
- this.expectsRejoins = expectsRejoins;
+            this.expectsRejoins = expectsRejoins;
             this.deadlineNanos = deadlineNanos;
             this.isHolder = isHolder;
         }
@@ -114,12 +114,14 @@ public final class Activator {
             if (lacksHolders || lackedHolders) {
                 // The longer the necessary holders took, the longer the others take to follow.
                 graceEndTick = advancedAtTick + Math.clamp((advancedAtTick - startTick) / 4, 0, MAX_GRACE_TICK_COUNT);
- rejoinGraceEndTick = expectsRejoins ? advancedAtTick + MAX_REJOIN_GRACE_TICK_COUNT : 0;
+                rejoinGraceEndTick = expectsRejoins ? advancedAtTick + MAX_REJOIN_GRACE_TICK_COUNT : 0;
             }
             double spareShare = workers.getTickCount() < graceEndTick ? 1 : REQUIRED_SPARE_SHARE;
-            double spareCores = Math.max(spareShare * (capacity.totalCores() - capacity.busyCores()), workers.getTickCount() < rejoinGraceEndTick ? capacity.busyCores() : 0);
- double requiredCores = Math.min(capacity.busyCores() + spareCores,
-                    (1 - TOLERATED_CAPACITY_LOSS) * capacity.totalCores());
+            double spareCores = Math.max(
+                    spareShare * (capacity.totalCores() - capacity.busyCores()),
+                    workers.getTickCount() < rejoinGraceEndTick ? capacity.busyCores() : 0);
+            double requiredCores =
+                    Math.min(capacity.busyCores() + spareCores, (1 - TOLERATED_CAPACITY_LOSS) * capacity.totalCores());
             return capacity.holderCores() > requiredCores || capacity.areAllHolders();
         }
     }
@@ -142,7 +144,11 @@ public final class Activator {
     public void stageChange(StagedChange change, Runnable onStaged) {
         long deadlineNanos =
                 replica.getLoop().nanoTime() + BASE_TIMEOUT_NANOS + computeAllowanceNanos(change.version());
-        staging = new Staging(change, new Wait(deadlineNanos, isLarge(change.version().getInfo()), worker -> worker.hasStaged(change.getId())), onStaged);
+        staging = new Staging(
+                change,
+                new Wait(
+                        deadlineNanos, isLarge(change.version().getInfo()), worker -> worker.hasStaged(change.getId())),
+                onStaged);
         update();
     }
 
@@ -189,9 +195,7 @@ public final class Activator {
         updateCounter.increment();
         waitByVersion.headMap(state.activeVersion(), true).clear();
         for (StoredVersion stored : state.listVersions(state.activeVersion(), state.headVersion())) {
-            waitByVersion.computeIfAbsent(
-                    stored.getInfo().getVersion(),
-                    _ -> createWait(stored, now));
+            waitByVersion.computeIfAbsent(stored.getInfo().getVersion(), _ -> createWait(stored, now));
         }
         workers.pollWorkers(getStagedChange());
         waitByVersion.descendingMap().forEach((version, wait) -> {
@@ -215,24 +219,29 @@ public final class Activator {
         }
     }
 
-/** Activating a version also activates those before it, which workers index first, so their conditions apply too. */
- private Wait createWait(StoredVersion stored, long now) {
- long version = stored.getInfo().getVersion();
- Map.Entry<Long, Wait> previous = waitByVersion.lowerEntry(version);
- long previousDeadlineNanos = previous == null ? now : previous.getValue().deadlineNanos;
- boolean followsRejoins = previous != null && previous.getValue().expectsRejoins;
- Predicate<JoinWorkers.Worker> isHolder = worker -> worker.holdsVersion(version);
- if (staging != null && replica.stateMachine().isStagedVersion(staging.change().getId(), stored)) {
- long minDeadlineNanos = Math.max(previousDeadlineNanos, now + MIN_STAGED_TIMEOUT_NANOS);
- return new Wait(Math.max(staging.holderWait().deadlineNanos, minDeadlineNanos), followsRejoins, isHolder);
- }
- return new Wait(Math.max(now + BASE_TIMEOUT_NANOS, previousDeadlineNanos) + computeAllowanceNanos(stored), followsRejoins || isLarge(stored.getInfo()), isHolder);
- }
+    /** Activating a version also activates those before it, which workers index first, so their conditions apply too. */
+    private Wait createWait(StoredVersion stored, long now) {
+        long version = stored.getInfo().getVersion();
+        Map.Entry<Long, Wait> previous = waitByVersion.lowerEntry(version);
+        long previousDeadlineNanos = previous == null ? now : previous.getValue().deadlineNanos;
+        boolean followsRejoins = previous != null && previous.getValue().expectsRejoins;
+        Predicate<JoinWorkers.Worker> isHolder = worker -> worker.holdsVersion(version);
+        if (staging != null
+                && replica.stateMachine().isStagedVersion(staging.change().getId(), stored)) {
+            long minDeadlineNanos = Math.max(previousDeadlineNanos, now + MIN_STAGED_TIMEOUT_NANOS);
+            return new Wait(Math.max(staging.holderWait().deadlineNanos, minDeadlineNanos), followsRejoins, isHolder);
+        }
+        return new Wait(
+                Math.max(now + BASE_TIMEOUT_NANOS, previousDeadlineNanos) + computeAllowanceNanos(stored),
+                followsRejoins || isLarge(stored.getInfo()),
+                isHolder);
+    }
 
- private static boolean isLarge(VersionInfo info) {
- return (info.getVersion() > 1 && info.getMatchingVersion() != 0)
- || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
- }
+    private static boolean isLarge(VersionInfo info) {
+        return (info.getVersion() > 1 && info.getMatchingVersion() != 0)
+                || info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount()
+                        > Math.max(MAX_SMALL_RULE_COUNT, info.getRuleCount() / 100);
+    }
 
     private static long computeAllowanceNanos(StoredVersion stored) {
         VersionInfo info = stored.getInfo();
