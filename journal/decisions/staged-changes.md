@@ -39,6 +39,9 @@ Real processes on four shared cores without CPU limits: three replicas, three ru
 
 Idle workers index 20,000 rules so fast that staging gains nothing there, and it makes the import slower. The first ban after an import took 21 to 91 ms.
 
+One simulated run of `version-skew` (seed 7, 55 s, with `rule_delay` of up to 1.5 s) acknowledged its 20-rule changes in 0.49 to 1.16 s, the import in 1.87 s and its revert in 0.96 s.
+It missed none of 138,292 screens, and refused 1 of 1,604 sweeps.
+
 ## What failed
 
 - A worker whose download of the staged change failed first reported it as staged, so as not to delay the commit. The ban was then behind the large change again. It now repeats the download.

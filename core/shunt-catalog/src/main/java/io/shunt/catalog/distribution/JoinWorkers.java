@@ -155,7 +155,8 @@ final class JoinWorkers {
         Map<String, RelayedAnnouncement.Builder> relayedByFollowerId = new TreeMap<>();
         workerById.forEach((id, worker) -> {
             long elapsedNanos = now - worker.announcedNanos;
-            boolean isDue = worker.holdsVersion(head) && (staged == null || worker.report.getStagedId() == stagedId)
+            boolean isHolder = worker.holdsVersion(head) && (staged == null || worker.report.getStagedId() == stagedId);
+            boolean isDue = isHolder
                     ? (state.activeVersion() < head || staged != null) && elapsedNanos >= 2 * POLL_INTERVAL_NANOS
                     : worker.announcedVersion != head
                             || worker.announcedStagedId != stagedId
