@@ -14,7 +14,10 @@ import io.shunt.node.fault.FaultDecorators;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.rules.ScanFilter;
 import java.io.IOException;
@@ -106,6 +109,9 @@ final class WarmUp {
                 changeRules(RULES_PER_CHANGE);
                 forceReplans();
             }
+            if (round == 0) {
+                changeGroup();
+            }
             if (round % ROUNDS_PER_COLD_CACHE == 0) {
                 invalidateResults(round / ROUNDS_PER_COLD_CACHE);
             }
@@ -127,6 +133,23 @@ final class WarmUp {
                 : client.changeRules(RuleChange.of(List.of(createRule(changeIndex)), List.of()), TIMEOUT);
         runRound(TIMEOUT);
         var _ = change.join();
+    }
+
+    /** The first change of a group would otherwise initialize classes, and so discard the compiled code of writes and reads. */
+    private void changeGroup() {
+        ReplicaGroup group = cluster.getFirstGroup();
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setReconfigureGroup(ReconfigureGroup.newBuilder()
+                        .setGroupId(group.getId())
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(group.getReplicasList())
+                                .setWriteQuorum(group.getWriteQuorum())
+                                .setReadQuorum(group.getReadQuorum())))
+                .build();
+        CompletableFuture<?> change = WireClient.of(client).callCatalog(request, TIMEOUT);
+        runRound(TIMEOUT);
+        var _ = change.join();
+        runRound(TIMEOUT);
     }
 
     private void forceReplans() {

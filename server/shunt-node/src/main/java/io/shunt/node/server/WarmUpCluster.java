@@ -21,6 +21,7 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;
@@ -67,6 +68,7 @@ public final class WarmUpCluster implements AutoCloseable {
     private final Map<String, NettyNetwork> networkByNodeId = new HashMap<>();
     private final List<NodeAssembly> nodes = new ArrayList<>();
     private final List<FileSpool> spools = new ArrayList<>();
+    private ReplicaGroup firstGroup = ReplicaGroup.getDefaultInstance();
     private final NodeRole role;
     private final boolean enablesFaults;
 
@@ -80,6 +82,11 @@ public final class WarmUpCluster implements AutoCloseable {
     public WarmUpCluster(NodeRole role, boolean enablesFaults) throws IOException {
         this.role = role;
         this.enablesFaults = enablesFaults;
+    }
+
+    /** Returns the group as it is at the start. */
+    ReplicaGroup getFirstGroup() {
+        return firstGroup;
     }
 
     List<String> getStations() {
@@ -107,6 +114,7 @@ public final class WarmUpCluster implements AutoCloseable {
             members.add(listen(member, authority == null ? null : authority.issue(member.id(), List.of("127.0.0.1"))));
         }
         var file = new ClusterFile(directory.resolve("cluster.yaml"), layout.withMembers(members));
+        firstGroup = file.config().toClusterState().getGroups(0);
         EventLoops.call(loop, () -> {
             for (MemberConfig member : file.config().members()) {
                 NettyNetwork network = requireNonNull(networkByNodeId.get(member.id()));
