@@ -29,6 +29,9 @@ Random faults skew clocks by up to 5.5 hours, and broke five designs in turn. No
 
 A gap ends at its coordinator's clock, which can be behind after the restart (seed 20000226). If the replicas' clocks then show a later time, a second gap ends there.
 
+**Open.** A reader with a right clock reads the future range without a fence, so it can pass rows that are still being written there. The reset after the clocks' correction rewinds it.
+If every replica restarts with a right clock first, and no reader had fenced that range, there is no reset, and those rows appear only when their time comes. Lookups have them throughout.
+
 ## Speed
 
 One run each, on three cores of a shared machine that also ran the cluster: four replicas with 100 million records, and one coordinator. Each rate is over 12 s, including the consumer's start.
@@ -38,6 +41,6 @@ One run each, on three cores of a shared machine that also ran the cluster: four
 | `shunt decisions follow`, to a file, with only C1 | 113,000 |
 | The same with C2 | 190,000 |
 | To gzip files, on one thread | 69,000 |
-| To gzip files, in parallel | Not measured yet |
+| To gzip files, in parallel | 82,000 |
 
 The replicas took 1.4 µs of CPU for each record, the coordinator 0.8 and the consumer 8.8. For 1,007 screens at about 50 a second, the lag from a result to its record over HTTP was 0.42 s at p50 and 0.57 s at p99, with no duplicate.

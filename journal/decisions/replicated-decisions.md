@@ -44,7 +44,15 @@ Every crash is reported as a gap, although a crash alone loses nothing. The kern
 
 ## Cost
 
-Not measured yet.
+`engine-overhead` with one group, one coordinator and one rule worker, at 12,000 scans/s with 3.75 swept rows for each, on three cores that the load generator shared. Two alternating runs of 10 s.
+
+| CPU for each scan, µs | Coordinator | Four replicas | All nodes |
+| --- | --- | --- | --- |
+| The JSON log | 52, 53 | 24, 25 | 90, 91 |
+| Replicated records | 48, 47 | 26, 26 | 87, 86 |
+
+So the replicas pay about 2 µs, and the coordinator saves more than that. At this rate fixed costs dominate; 160,000 scans/s was not measured. [Tables](tables.md) add about 4 µs after 10 minutes.
+No screen missed. The runs missed 5 and 1 sweeps before, and 9 and 0 after. The first run with the JSON log also reported late errors in its first second of warm-up.
 
 ## Not tried
 

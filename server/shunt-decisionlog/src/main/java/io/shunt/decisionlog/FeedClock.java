@@ -68,7 +68,7 @@ public final class FeedClock implements Component {
         long groupNanos = wallClocks[samples.size() - quorum];
         long presentNanos = ownNanos > groupNanos + FeedHorizon.MAX_LEAD_NANOS / 2 ? groupNanos : ownNanos;
         // A feed clock that is far ahead of all wall clocks is left from a time when those were wrong.
-        boolean isValid = feedClocks[quorum - 1] <= Math.max(ownNanos, groupNanos) + 2 * FeedHorizon.MAX_LEAD_NANOS;
+        boolean isValid = feedClocks[quorum - 1] <= Math.max(ownNanos, groupNanos) + FeedHorizon.MAX_CLOCK_LEAD_NANOS;
         return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
     }
 

@@ -138,12 +138,13 @@ class FeedTest {
         }
     }
 
-    @Test
-    void hasTheRecordsOfATimeWhenAllClocksWereAhead() {
+    @ParameterizedTest
+    @ValueSource(longs = {480_000, 3_600_000})
+    void hasTheRecordsOfATimeWhenAllClocksWereAhead(long offsetMillis) {
         cluster.coordinator.getLoop().stepWallClock(60_000);
         String cursor = cluster.readFeed(null).cursor();
         cluster.coordinator.getLoop().stepWallClock(-60_000);
-        for (long stepMillis : new long[] {3_600_000, -3_600_000}) {
+        for (long stepMillis : new long[] {offsetMillis, -offsetMillis}) {
             IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
             cluster.coordinator.getLoop().stepWallClock(stepMillis);
             cluster.storeScan(cluster.createScan(0, "P"));
@@ -153,7 +154,7 @@ class FeedTest {
 
         DecisionPage feed = cluster.readFeed(cursor);
 
-        assertThat(listParcels(feed.decisions())).containsOnly("P3600000", "P-3600000");
+        assertThat(listParcels(feed.decisions())).containsOnly("P" + offsetMillis, "P" + -offsetMillis);
         assertThat(cluster.readFeed(feed.cursor()).decisions()).isEmpty();
     }
 

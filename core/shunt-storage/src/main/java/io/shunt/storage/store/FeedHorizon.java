@@ -22,6 +22,8 @@ public final class FeedHorizon {
     public static final long MAX_LEAD_NANOS = MINUTES.toNanos(5);
 
     private static final long LEASE_NANOS = SECONDS.toNanos(4);
+    /** No fence or lease takes a feed clock further ahead than this while the wall clock is right. */
+    public static final long MAX_CLOCK_LEAD_NANOS = MAX_LEAD_NANOS + 2 * LEASE_NANOS;
     /** The time that a row has on its way here. */
     private static final long CLOCK_MARGIN_NANOS = MILLISECONDS.toNanos(250);
 
@@ -53,7 +55,7 @@ public final class FeedHorizon {
     /** Advances the clock to a row's time, or returns false if that is too far ahead of this node's wall clock. */
     public boolean tryAdvanceClock(long feedNanos) {
         long wallNanos = MILLISECONDS.toNanos(loop.wallTimeMillis());
-        if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + 2 * MAX_LEAD_NANOS) {
+        if (Math.abs(feedNanos - wallNanos) <= MAX_LEAD_NANOS && getClockNanos() > wallNanos + MAX_CLOCK_LEAD_NANOS) {
             // The writer and this node agree that the clocks were wrong. The horizon would make the replicas refuse
             // every row.
             // A cursor from before that time can be anywhere up to the lead.

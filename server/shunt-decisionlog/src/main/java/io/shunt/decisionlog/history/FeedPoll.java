@@ -37,6 +37,9 @@ final class FeedPoll {
     static final String PURGED_EARLY_REASON =
             "rows were purged before the end of their retention, because clocks were wrong";
 
+    /** A row less far beyond the fence waits for a later fence. */
+    private static final long MIN_FUTURE_NANOS = SECONDS.toNanos(30);
+
     private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MIN_GROUP_PAGE_BYTES = 64 << 10;
     private static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -189,8 +192,7 @@ final class FeedPoll {
     /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
     private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, long endNanos) {
         long fromNanos = Math.max(
-                fencedQuery.getToNanos() + FeedHorizon.MAX_LEAD_NANOS,
-                cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
+                fencedQuery.getToNanos() + MIN_FUTURE_NANOS, cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
         if (fromNanos >= endNanos) {
             caughtUpCount++;
             finishGroup();
