@@ -39,12 +39,38 @@ The ban follows only a failure on a row that turns out not to need it. Faults, p
 
 ## Measurements
 
-MEASUREMENTS
+On real processes on four cores of a shared machine, with `--reuse off`. No run had a violation.
+
+**Order.** `on-demand` with `cgroup` limits, a warm-up of 12 s and phases of 15 s. The policies alternated over seeds 21 to 23. The figures are the cores that all nodes used.
+
+| Policy | 0.1% need the scorer | All need it | Missed of 4,446 screens and 178 sweeps |
+| --- | --- | --- | --- |
+| `adaptive` | 0.61, 0.64, 0.68 | 1.60, 1.59, 1.71 | 10 and 1, all in one run, within 2 s of the step |
+| `join-first` | 0.67, 0.60, 0.68 | 1.97, 1.89, 1.58 | 40 and 6 |
+| `score-first` | 1.49, 1.45, 1.44 | 1.47, 1.50, 1.64 | None |
+
+`adaptive` used −9% to +6% of the better fixed order in the first phase, and +6.5% to +8.6% in the second. That includes the switch and the scorer processes' first load, which `score-first` had during its warm-up.
+One run at 160 scans/s, with intake nodes of 0.25 cores, missed 66 of 2,417 screens, 61 of them within 2 s of the step. A step that multiplies the work by 11 therefore misses the standard rates.
+
+**An empty scorer.** One intake node and one rule worker, with sweeps of 10,000 rows at 33,000 to 44,000 rows/s, alternating. Both workers used 6.0, 5.9 and 6.9 µs for each row with `scorer_process`, reading and joining included,
+and 4.4, 5.2 and 4.3 µs without it. The child process thus adds 0.6 to 2.6 µs.
+
+**A scorer that waits 30 ms,** in child processes of two workers of one core, whose 128 calls allow 4,267 scans/s. At 8,500 scans/s in screens of eight, with a deadline of 500 ms, they answered 3,831, 3,981 and 4,101 scans/s,
+which is 89.8%, 93.3% and 96.1%. Up to 3% of the misses were timeouts, and the rest 429. The target of 5,000 scans/s on five cores was not run.
+
+**No regression,** simulated with two seeds each against the parent commit. Neither missed a query without a poison row.
+
+| Workload | `belt` p99 before and after, in ms | Sweep p99 |
+| --- | --- | --- |
+| `real-scorers`, first 30 s | 56.5, 57.3 | 173, 180 |
+| `hot-spots`, first 20 s | 75.3, 76.0 | 312, 294 |
+| `peak-cell` with reuse, first 12 s | 33.0, 32.2 | 56.6, 60.0 |
 
 ## What remains
 
 - In a preview, or a recall whose joins moved to a newer version, `shadow_rule_ids` can be wrong for an unchanged shadow rule on an `on_demand` score whose need differs between those versions.
   Such a recall can also fail on a scorer that only the newer version needs.
+- Random-fault seeds 5004075 and 8029 each missed a lookback sweep after their faults on one intermediate commit, waiting for a lone intake node, and passed on later ones without a fix. The cause is not established.
 - The cost of a byte, 5 ns, is an assumption. A worker reports one speed for all scorers.
 - A cached verdict whose demand changes loses its `on_demand` scores, and computes again those that it still needs.
 
