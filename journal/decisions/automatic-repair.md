@@ -67,7 +67,8 @@ With reuse and home coordinators, `zone-loss` ran as written, once, and **missed
 
 Most sampled misses were 3.7 to 4.0 s after the loss, when the groups shrink, and about half of the screens waited for their pins. The simulator, which has no cold code, does not show this.
 In a cluster of 18 processes, the compilers' logs showed that the first change of a group discards the compiled code of writes, reads and pins, because it initializes classes. The warm-up now changes a group, which removed only some of those traps.
-The shrink then cost 0 and 5 queries in two runs, against 35 and a collapse of over 5 s in two without it. The machine was overloaded, so that shows no gain for certain, and the full size has not run again.
+The shrink then cost 0, 5, 0 and 0 queries in four runs. In three without it, it cost 35, 2, and once most queries until the run ended 5 s later; that collapse did not recur, and its cause is unknown.
+The machine was overloaded, so the gain is uncertain, and the full size has not run again.
 `larkspur-zones`, simulated at 6,000 scans/s and 10 sweeps a second, missed 1 of 450,323 screens and none of 1,438 sweeps.
 
 ### Quorums, and the catalog's size
