@@ -4,6 +4,8 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import io.shunt.query.execution.EndedQuery;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ClientMessage;
@@ -59,6 +61,7 @@ class ReuseTest {
         assertThat(List.of(scoredRowCount, joinedRowCount)).containsOnly(0);
         assertThat(reuse.getCachedRowCount()).isEqualTo(SCANS.size());
         assertThat(readMetric("reuse_rows_total{outcome=\"cached\"}")).isEqualTo(SCANS.size());
+        assertThat(cluster.endedQueries).filteredOn(EndedQuery::isPart).extracting(EndedQuery::getReusedRowCount).containsExactly(SCANS.size());
     }
 
     @Test
@@ -87,6 +90,18 @@ class ReuseTest {
 
         assertThat(joinedRowCount).isEqualTo(SCANS.size());
         assertThat(readMetric("reuse_rows_total{outcome=\"shared\"}")).isPositive();
+    }
+
+    /** Joining the rows of all these sweeps would take the workers 3 s. */
+    @Test
+    void admitsABurstOfSweepsThatWillHit() {
+        screenAll();
+        sweepAt(1);
+        cluster.coordinatorNode.getLoop().setAfterEachEvent(() -> {});
+
+        List<Long> requestIds = Stream.generate(() -> cluster.sweep(400)).limit(30).toList();
+
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), SCANS, 1));
     }
 
     @Test

@@ -14,6 +14,8 @@ final class IntervalCounts {
     final long[] latencyCounts = new long[QueryStatistics.LATENCY_BOUNDS_MS.size() + 1];
     long missedCount;
     long replannedCount;
+    long sweptRowCount;
+    long reusedRowCount;
 
     private final boolean sweep;
 
@@ -36,6 +38,8 @@ final class IntervalCounts {
     void addInterval(QueryInterval interval) {
         missedCount += interval.getMissedCount();
         replannedCount += interval.getReplannedCount();
+        sweptRowCount += interval.getSweptRowCount();
+        reusedRowCount += interval.getReusedRowCount();
         for (int index = 0; index < Math.min(latencyCounts.length, interval.getLatencyCountsCount()); index++) {
             latencyCounts[index] += interval.getLatencyCounts(index);
         }
@@ -46,7 +50,7 @@ final class IntervalCounts {
                 .setEpochSecond(epochSecond)
                 .setSweep(sweep)
                 .setMissedCount(missedCount)
-                .setReplannedCount(replannedCount);
+                .setReplannedCount(replannedCount).setSweptRowCount(sweptRowCount).setReusedRowCount(reusedRowCount);
         int length = latencyCounts.length;
         while (length > 0 && latencyCounts[length - 1] == 0) {
             length--;

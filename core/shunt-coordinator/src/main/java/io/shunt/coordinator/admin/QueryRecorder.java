@@ -61,6 +61,8 @@ final class QueryRecorder implements QueryObserver {
             // The root has the outcome, and the trace of a part that succeeds.
             if (failure != null && QueryStatistics.isMiss(failure)) {
                 recordMiss(query);
+            } else if (failure == null) {
+                statistics.recordSweptRows(query.getJoinedRowCount(), query.getReusedRowCount(), context.loop().wallTimeMillis());
             }
             return;
         }

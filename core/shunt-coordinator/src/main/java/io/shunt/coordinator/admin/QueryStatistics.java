@@ -76,6 +76,12 @@ final class QueryStatistics {
         getInterval(wallTimeMillis / 1000).replannedCount++;
     }
 
+    synchronized void recordSweptRows(int rowCount, int reusedRowCount, long wallTimeMillis) {
+        IntervalCounts interval = getInterval(wallTimeMillis / 1000);
+        interval.sweptRowCount += rowCount;
+        interval.reusedRowCount += reusedRowCount;
+    }
+
     synchronized void recordOutcome(long elapsedNanos, @Nullable Failure failure, long wallTimeMillis) {
         IntervalCounts interval = getInterval(wallTimeMillis / 1000);
         if (failure == null) {

@@ -246,6 +246,19 @@ class CoordinatorAdminTest {
     }
 
     @Test
+    void sumsTheReusedRowsOfFinishedParts() {
+        startCluster(0);
+        admins.get(0).onQueryEnded(new TestQuery(1, 0, 0, null, /* isPart= */ true));
+        admins.get(1).onQueryEnded(new TestQuery(1, 0, 0, null, /* isPart= */ true));
+        admins.get(1).onQueryEnded(new TestQuery(2, 0, 0, ErrorCode.OVERLOADED, /* isPart= */ true));
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(call(STATUS).getStatus().getIntervalsList())
+                .extracting(QueryInterval::getSweptRowCount, QueryInterval::getReusedRowCount)
+                .containsExactly(tuple(20L, 14L));
+    }
+
+    @Test
     void keepsNoMessageThatNamesAScan() {
         startCluster(0);
         admins.get(0).onQueryEnded(new TestQuery(1, 0, 0, ErrorCode.SCORER_FAILED));
@@ -484,7 +497,12 @@ class CoordinatorAdminTest {
 
         @Override
         public int getJoinedRowCount() {
-            return 0;
+            return 10;
+        }
+
+        @Override
+        public int getReusedRowCount() {
+            return 7;
         }
 
         @Override

@@ -34,6 +34,11 @@ public interface EndedQuery {
     /** Returns the number of verdicts that this coordinator computed for the result, which is 0 after a failure. */
     int getJoinedRowCount();
 
+    /** Returns how many of those verdicts came from other queries. */
+    default int getReusedRowCount() {
+        return 0;
+    }
+
     /** Builds the trace on the event loop, at a cost that is proportional to the number of attempts. */
     QueryTrace buildTrace();
 }

@@ -325,6 +325,10 @@ public final class ReuseSession<R> {
         reuse.recordOutcome(outcome);
     }
 
+    public int getReusedVerdictCount() {
+        return cachedCount + rebasedCount + sharedCount;
+    }
+
     public QueryTrace.Reuse describeReuse() {
         return QueryTrace.Reuse.newBuilder()
                 .setCachedRowCount(cachedCount)

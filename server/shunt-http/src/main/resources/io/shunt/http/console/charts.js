@@ -27,6 +27,8 @@ function sumIntervals(intervals, bounds) {
     queryCount,
     missedCount,
     replannedCount: sumValues(intervals.map(interval => interval.replanned_count)),
+    sweptRowCount: sumValues(intervals.map(interval => interval.swept_row_count)),
+    reusedRowCount: sumValues(intervals.map(interval => interval.reused_row_count)),
     missRate: queryCount === 0 ? null : missedCount / queryCount,
     getQuantile: quantile => estimateQuantile(latencyCounts, bounds, quantile),
   };
@@ -68,6 +70,8 @@ export function renderSummary(status) {
     ['Screen p99, 1 min', screenP99, `sweep ${sweepP99}`, false],
     ['Queries per second', formatCount(sumRecent(RATE_SECONDS).queryCount / RATE_SECONDS),
       `${formatCount(all.replannedCount)} replanned in 1 min`, false],
+    ['Reused, 1 min', all.sweptRowCount === 0 ? '–' : formatPercent(all.reusedRowCount / all.sweptRowCount),
+      `of ${formatCount(all.sweptRowCount)} swept rows`, false],
     ['Nodes ready', `${readyCount} / ${status.nodes.length}`,
       unhealthy.map(([health, nodes]) => `${nodes.length} ${health}`).join(', ') || 'all healthy', unhealthy.length > 0],
     ['Rule version', status.rule_version || (status.catalog_leader ? 'none' : 'unknown'),

@@ -44,6 +44,13 @@ class ClusterFileTest {
     }
 
     @Test
+    void reusesResultsUnlessTheCacheHasNoMemory() throws IOException {
+        assertThat(read(MINIMAL_FILE).reuseCacheMib()).isEqualTo(32);
+        assertThat(read(MINIMAL_FILE + "reuse_cache_mib: 0").reuseCacheMib()).isZero();
+        assertThatThrownBy(() -> read(MINIMAL_FILE + "reuse_cache_mib: -1")).hasMessageContaining("reuse_cache_mib=-1");
+    }
+
+    @Test
     void readsWhatItFormats() throws IOException {
         var nextPort = new AtomicInteger(7_000);
         ClusterConfig config = new ClusterSpec()

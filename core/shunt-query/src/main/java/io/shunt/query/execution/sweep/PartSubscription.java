@@ -28,6 +28,7 @@ public final class PartSubscription extends QueryExecution {
     // Another root can rebase the part after this request has ended.
     private @Nullable Plan plan;
     private int replanCount;
+    private int reusedRowCount;
     private long checkDueNanos;
 
     public PartSubscription(ClientRequest request, QueryTracker tracker, PartRegistry registry, PinRounds pins) {
@@ -57,6 +58,7 @@ public final class PartSubscription extends QueryExecution {
         runStep(() -> {
             if (!isResponding()) {
                 plan = requireNonNull(part).getPlan();
+                reusedRowCount = pipeline.getReuse().getReusedVerdictCount();
                 replanCount = pipeline.getHistory().getReplanCount();
                 respond(
                         ResultSummary.newBuilder(),
@@ -174,5 +176,10 @@ public final class PartSubscription extends QueryExecution {
     @Override
     public int getReplanCount() {
         return replanCount;
+    }
+
+    @Override
+    public int getReusedRowCount() {
+        return reusedRowCount;
     }
 }
