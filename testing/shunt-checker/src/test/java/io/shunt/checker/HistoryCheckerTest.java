@@ -210,6 +210,17 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"b, 0", "c, 1"})
+    void allowsOneFurtherScorerDigestForEachActivation(String lastDigest, int expectedViolationCount) {
+        HistoryChecker checker = createChecker(0);
+        checker.expectScorerActivations(1);
+        for (String digest : List.of("a", "b", "a", lastDigest)) {
+            checker.startSweep(0, 10, SWEEP).complete(10, createResultWithoutVerdicts(digest.repeat(16)));
+        }
+        assertThat(getViolatedPromises(checker)).hasSize(expectedViolationCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"LIST, LF1, ", "FAIL, LF1, P6", "LIST, LF2, P5"})
     void acceptsAFailedRowOnlyOnRequestAndOnlyIfItWasSent(OnScoreError onScoreError, String parcel, Promise expected) {
         HistoryChecker checker = createChecker(0);
