@@ -23,7 +23,7 @@ In a loop over a full cache of 32 MiB (640,000 rows), a hit on a recent row took
 
 ## Results
 
-One machine of 32 cores with `cgroup` limits, one run each, no violation. A and B differ in more than the listed change, because batching and planning changed in between.
+One machine of 32 cores with `cgroup` limits, one run each, no violation. A, B and C differ in more than the listed change, because batching and planning changed in between.
 
 | Run | `peak-cell` at 16,000 scans/s | Seed | Screens missed | Sweeps missed | `belt` p50 / p99, ms | Verdict hit rate |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -31,13 +31,20 @@ One machine of 32 cores with `cgroup` limits, one run each, no violation. A and 
 | A | Reuse and home coordinators; 2 scorer activations | 11 | 1.10% | 4.24% | 27 / 197 | 0.77 |
 | B | Also hedges only from silent coordinators, shared rejoins and a colder warm-up; 31 s stolen | 11 | 0.36% | 1.37% | 22 / 135 | 0.78 |
 | B | The same with 1 activation | 12 | 0.20% | 0.52% | 21 / 71 | 0.78 |
+| C | A responsive coordinator loses one screen at a time to a hedge; no activation; 16 s stolen | 13 | 0.27% | 1.05% | 22 / 121 | 0.78 |
+| C | 50 s with 4 activations | 14 | 1.13% | 4.18% | 22 / 192 | 0.76 |
+| C | The same on half of the cell: 8,000 scans/s, 10 join cores and 3 coordinators | 13 | 0 of 199,961 | 0 of 5,160 | 20 / 36 | 0.78 |
 
-No run missed a query after the step in load, or among the crashes.
+**The target of 0.001% and 0.01% is missed.** No run of 100 s missed a query after the step in load, or among the crashes. In C without an activation, all misses but one screen and three sweeps
+were in the two seconds after the change of 10,000 rules. The full cell has no figure with reuse off at this rate and commit.
 
 | `cold-sweeps`, 60 s, seed 11 | Missed | Swept rows that hit | CPU, s |
 | --- | --- | --- | --- |
 | Reuse off | None of 150,125 screens and 6,094 sweeps | | 1,330 |
 | A cache of 0.25 MiB | None | 6% | 1,305 |
+| The default cache, with the code of C | 5 screens | 46% a verdict, and nearly all their scores | 833 |
+
+The five screens missed at the first two rule changes. Until then every verdict had hit, so the load probably rose by more than the factor of two for which an activation waits.
 
 ## What went wrong
 
@@ -53,10 +60,13 @@ A third of the cell on four cores, with three activations in 22 s, missed 1,277 
 and running sweeps share their rejoins instead of each joining all its rows. Together that changed 1,412 missed screens to 1,277, which is within the noise.
 
 **The simulator has no host.** It misses nothing at an activation. On the real machine, the cold cache adds 10 cores for 350 ms to the 17 in use, while each of 85 processes handles the new epoch.
+Such seconds average 23 to 25 of the 32 cores, and coordinators fall silent in them. Half of the cell has the same utilization of its workers and missed nothing, so the likely limit is the host.
+That is one run, with a sixth less load on each coordinator, and only real machines can confirm it. The last two of four activations missed 52 screens and the first two 4,482, so cold code may still matter.
 
 ## Untried
 
 - After a scorer activation, scoring a row again but joining it only with the rules that test scores. That would leave a quarter of the cold cache's work. Skipping the join when the new scores
   equal the old ones would do the same in this benchmark alone, whose stand-ins keep their scores, so it was not built.
 - Removing the changed rules' ids from a cached verdict and joining only their new forms, which halves the cost of a rebase, and rebasing on the workers.
+- Making a new epoch or version cheaper for each process. It takes about 10 ms of CPU time there, half of it in the compiler.
 - Sending a hedged screen's verdict to its home.

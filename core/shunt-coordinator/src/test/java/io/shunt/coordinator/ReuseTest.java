@@ -4,8 +4,6 @@ import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import io.shunt.query.execution.EndedQuery;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ClientMessage;
@@ -14,9 +12,11 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.execution.EndedQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,10 @@ class ReuseTest {
         assertThat(List.of(scoredRowCount, joinedRowCount)).containsOnly(0);
         assertThat(reuse.getCachedRowCount()).isEqualTo(SCANS.size());
         assertThat(readMetric("reuse_rows_total{outcome=\"cached\"}")).isEqualTo(SCANS.size());
-        assertThat(cluster.endedQueries).filteredOn(EndedQuery::isPart).extracting(EndedQuery::getReusedRowCount).containsExactly(SCANS.size());
+        assertThat(cluster.endedQueries)
+                .filteredOn(EndedQuery::isPart)
+                .extracting(EndedQuery::getReusedRowCount)
+                .containsExactly(SCANS.size());
     }
 
     @Test
@@ -99,7 +102,8 @@ class ReuseTest {
         sweepAt(1);
         cluster.coordinatorNode.getLoop().setAfterEachEvent(() -> {});
 
-        List<Long> requestIds = Stream.generate(() -> cluster.sweep(400)).limit(30).toList();
+        List<Long> requestIds =
+                Stream.generate(() -> cluster.sweep(400)).limit(30).toList();
 
         requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), SCANS, 1));
     }

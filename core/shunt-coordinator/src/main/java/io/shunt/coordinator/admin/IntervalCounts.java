@@ -50,7 +50,9 @@ final class IntervalCounts {
                 .setEpochSecond(epochSecond)
                 .setSweep(sweep)
                 .setMissedCount(missedCount)
-                .setReplannedCount(replannedCount).setSweptRowCount(sweptRowCount).setReusedRowCount(reusedRowCount);
+                .setReplannedCount(replannedCount)
+                .setSweptRowCount(sweptRowCount)
+                .setReusedRowCount(reusedRowCount);
         int length = latencyCounts.length;
         while (length > 0 && latencyCounts[length - 1] == 0) {
             length--;

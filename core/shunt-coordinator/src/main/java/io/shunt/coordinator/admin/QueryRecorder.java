@@ -62,7 +62,10 @@ final class QueryRecorder implements QueryObserver {
             if (failure != null && QueryStatistics.isMiss(failure)) {
                 recordMiss(query);
             } else if (failure == null) {
-                statistics.recordSweptRows(query.getJoinedRowCount(), query.getReusedRowCount(), context.loop().wallTimeMillis());
+                statistics.recordSweptRows(
+                        query.getJoinedRowCount(),
+                        query.getReusedRowCount(),
+                        context.loop().wallTimeMillis());
             }
             return;
         }
