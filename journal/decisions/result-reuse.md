@@ -46,6 +46,19 @@ were in the two seconds after the change of 10,000 rules. The full cell has no f
 
 The five screens missed at the first two rule changes. Until then every verdict had hit, so the load probably rose by more than the factor of two for which an activation waits.
 
+## Against 0.3.0
+
+`peak-cell` as written, at 16,000 scans/s with `cgroup` limits, on an idle machine with 32 cores. e7f0652a and 1ddfb9c4 ran alternately, on seeds that nothing was tuned on.
+1ddfb9c4 has reuse, home coordinators and the separate timers, so this is their joint gain. Its verdict hit rate was 0.78, and it was not run with reuse off. No run had a violation.
+
+| Seed | 0.3.0: screens, sweeps missed | 1ddfb9c4: screens missed | Sweeps missed | `belt` p99 in ms | Stolen CPU seconds, each |
+| --- | --- | --- | --- | --- | --- |
+| 201 | 4.29%, 76.5% | 1 of 751,615 | 4 of 10,102 | 54 | 36.5, 0.3 |
+| 202 | 2.20%, 70.9% | 86 of 750,669 | 28 of 9,975 | 62 | 0.6, 0.7 |
+| 203 | 1.65%, 70.5% | 392 of 751,536 | 63 of 10,047 | 69 | 1.0, 0.6 |
+
+Pooled, that is 0.021% of screens and 0.32% of sweeps, against targets of 0.001% and 0.01%. Every miss was in the window `rack_slow`, which also holds the change of 10,000 rules.
+
 ## What went wrong
 
 **A large rule change was activated too early.** The catalog waited until the holders could carry the present load, but a change of 10,000 rules voids every cached verdict, and the load
