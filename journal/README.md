@@ -98,5 +98,6 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Automatic repair, and the layout for zones](decisions/automatic-repair.md)
 - [Pinning a rule version](decisions/version-pin.md)
 - [Reuse of scores and verdicts across queries](decisions/result-reuse.md)
+- [The peak load on real machines](decisions/fleet-peak.md)
 - [Rebasing a running query onto a newer version](decisions/version-rebase.md)
 - [Names and codes as people write them](decisions/wider-matching.md)
