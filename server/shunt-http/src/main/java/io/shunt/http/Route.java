@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One operation of the API.
  *
- * @param path can end with a parameter in braces, which takes the rest of a request's path
+ * @param path can have one parameter in braces, whose value may contain slashes
  * @param parameters the names of its query parameters; a request with a token and any other name is invalid
  * @param bodyRole the role without which its body is not read; the coordinator authorizes every request again
  */
@@ -28,19 +28,34 @@ record Route(
         CompletableFuture<Reply> handle(Exchange exchange);
     }
 
-    /** Returns whether {@link #path} ends with a parameter, and {@code requestPath} starts with what precedes that. */
+    boolean isTemplate() {
+        return path.contains("{");
+    }
+
+    /** Returns whether {@code requestPath} has the text of this template before and after its parameter. */
     boolean matchesTemplate(String requestPath) {
-        return path.endsWith("}") && requestPath.regionMatches(0, path, 0, path.indexOf('{'));
+        int prefixLength = path.indexOf('{');
+        return requestPath.length() >= prefixLength + getSuffix().length()
+                && requestPath.regionMatches(0, path, 0, prefixLength)
+                && requestPath.endsWith(getSuffix());
+    }
+
+    /** Returns the text of this template after its parameter. */
+    String getSuffix() {
+        return path.substring(path.indexOf('}') + 1);
     }
 
     /** Returns {@code queryParameters} and the parameter of the path, if that has one. */
     Map<String, List<String>> addPathParameter(String requestPath, Map<String, List<String>> queryParameters) {
-        if (!path.endsWith("}")) {
+        if (!isTemplate()) {
             return queryParameters;
         }
         int start = path.indexOf('{');
         Map<String, List<String>> allParameters = new HashMap<>(queryParameters);
-        allParameters.put(path.substring(start + 1, path.length() - 1), List.of(requestPath.substring(start)));
+        allParameters.put(
+                path.substring(start + 1, path.indexOf('}')),
+                List.of(requestPath.substring(
+                        start, requestPath.length() - getSuffix().length())));
         return allParameters;
     }
 

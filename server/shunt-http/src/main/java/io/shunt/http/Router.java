@@ -16,6 +16,7 @@ import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.TokenRole;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class Router {
     private final HttpLimits limits;
     private final Executor bulkExecutor;
     private final ByteBudget bodyBudget;
-    private final Map<String, Route> routeByPath;
+    private final Map<String, List<Route>> routesByPath;
     private final RequestRates requestRates;
     private final GracefulStop gracefulStop = new GracefulStop(System.nanoTime());
 
@@ -49,7 +50,7 @@ final class Router {
         this.bulkExecutor = bulkExecutor;
         this.requestRates = new RequestRates(limits.requestsPerSecond());
         this.bodyBudget = new ByteBudget(limits.maxBufferedBytes());
-        this.routeByPath = routes.stream().collect(Collectors.toMap(Route::path, route -> route));
+        this.routesByPath = routes.stream().collect(Collectors.groupingBy(Route::path));
     }
 
     static List<Route> createRoutes(Backend backend) {
@@ -75,15 +76,13 @@ final class Router {
     Decision routeRequest(HttpRequest request, long arrivalNanos) {
         try {
             QueryStringDecoder uri = decodeUri(request.uri());
-            Route route = findRoute(uri.path());
-            if (route == null) {
+            List<Route> routes = findRoutes(uri.path());
+            if (routes.isEmpty()) {
                 return new Refused(Reply.ofError(404, "NOT_FOUND", "path=" + uri.path() + " is not a route"));
             }
-            HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
-            if (!method.equals(route.method())) {
-                String message = "method=%s, expected %s".formatted(request.method(), route.method());
-                return new Refused(Reply.ofError(405, "METHOD_NOT_ALLOWED", message)
-                        .withHeaders(Map.of("Allow", route.method().equals(HttpMethod.GET) ? "GET, HEAD" : "POST")));
+            Route route = selectRoute(routes, request.method());
+            if (route == null) {
+                return new Refused(createMethodRefusal(routes, request.method()));
             }
             if (route.path().equals(MonitoringRoutes.READINESS_PATH)) {
                 gracefulStop.recordProbe(arrivalNanos);
@@ -117,14 +116,35 @@ final class Router {
         }
     }
 
-    private @Nullable Route findRoute(String path) {
-        Route route = routeByPath.get(path);
-        return route != null
-                ? route
-                : routeByPath.values().stream()
-                        .filter(candidate -> candidate.matchesTemplate(path))
-                        .findFirst()
-                        .orElse(null);
+    /** Returns a route for each method of {@code path}. Of several matching templates, that with the longest suffix applies. */
+    private List<Route> findRoutes(String path) {
+        List<Route> routes = routesByPath.get(path);
+        return routes != null
+                ? routes
+                : routesByPath.values().stream()
+                        .filter(candidates -> candidates.getFirst().isTemplate()
+                                && candidates.getFirst().matchesTemplate(path))
+                        .max(Comparator.comparingInt(
+                                candidates -> candidates.getFirst().getSuffix().length()))
+                        .orElse(List.of());
+    }
+
+    private static @Nullable Route selectRoute(List<Route> routes, HttpMethod requestMethod) {
+        HttpMethod method = requestMethod.equals(HttpMethod.HEAD) ? HttpMethod.GET : requestMethod;
+        for (Route route : routes) {
+            if (route.method().equals(method)) {
+                return route;
+            }
+        }
+        return null;
+    }
+
+    private static Reply createMethodRefusal(List<Route> routes, HttpMethod requestMethod) {
+        List<String> methods =
+                routes.stream().map(route -> route.method().name()).toList();
+        String message = "method=%s, expected %s".formatted(requestMethod, String.join(" or ", methods));
+        return Reply.ofError(405, "METHOD_NOT_ALLOWED", message)
+                .withHeaders(Map.of("Allow", String.join(", ", methods).replace("GET", "GET, HEAD")));
     }
 
     private static QueryStringDecoder decodeUri(String target) {
