@@ -29,8 +29,9 @@ Random faults skew clocks by up to 5.5 hours, and broke five designs in turn. No
 
 A gap ends at its coordinator's clock, which can be behind after the restart (seed 20000226). If the replicas' clocks then show a later time, a second gap ends there.
 
-**Open.** A reader with a right clock reads the future range without a fence, so it can pass rows that are still being written there. The reset after the clocks' correction rewinds it.
-If every replica restarts with a right clock first, and no reader had fenced that range, there is no reset, and those rows appear only when their time comes. Lookups have them throughout.
+A reader with a right clock reads the future range without a fence, so it can pass rows that are written there later. The reset after the clocks' correction rewinds it.
+If every replica restarted with a right clock first, there was no reset, and those rows appeared only when their time came. A replica that loads such rows now reports the time of that start, and a cursor then reads the future range again.
+Raising the generation instead would rewind every cursor to the oldest record whenever one replica starts with a slow clock.
 
 ## Speed
 

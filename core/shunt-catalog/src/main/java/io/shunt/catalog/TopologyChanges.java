@@ -9,6 +9,7 @@ import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ActivateScorers;
+import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -67,7 +68,7 @@ public final class TopologyChanges {
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
             case FINALIZE_UPGRADE -> changes.raiseClusterVersion(request.getFinalizeUpgrade());
-            case ACCEPT_LOSS -> changes.topology.getLineageBuilder().clearStationsLostAtMillis();
+            case ACCEPT_LOSS -> changes.acceptLoss();
             case REVOKE_TOKEN -> changes.revokeToken(request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         }
@@ -104,6 +105,12 @@ public final class TopologyChanges {
             case REVOKE_TOKEN -> List.of("token " + request.getRevokeToken());
             default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
         };
+    }
+
+    private void acceptLoss() {
+        CatalogLineage.Builder lineage = topology.getLineageBuilder();
+        lineage.setAcceptedLossAtMillis(Math.max(lineage.getAcceptedLossAtMillis(), lineage.getStationsLostAtMillis()))
+                .clearStationsLostAtMillis();
     }
 
     public static String formatMemberSubject(String nodeId) {

@@ -130,6 +130,7 @@ class RecoverCommandTest {
                 Instant.EPOCH, lostAtMillis + topology.getState().getRetentionMillis() + 1);
         cluster.callSuccessfully(CatalogRequest.newBuilder().setAcceptLoss(true).build());
         pinTopology().checkStationsKnown(Instant.EPOCH, lostAtMillis);
+        assertThat(pinTopology().getLastLossMillis()).isEqualTo(lostAtMillis);
     }
 
     @Test

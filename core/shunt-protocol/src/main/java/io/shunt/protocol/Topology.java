@@ -129,6 +129,12 @@ public final class Topology {
         return grantByTokenHash.get(tokenHash);
     }
 
+    /** Returns the time of the last recovery of the catalog that may have lost stations, accepted or not, or 0. */
+    public long getLastLossMillis() {
+        return Math.max(
+                state.getLineage().getStationsLostAtMillis(), state.getLineage().getAcceptedLossAtMillis());
+    }
+
     /** Throws if a forced recovery of the catalog may have lost a station that has retained scans from {@code from} on. */
     public void checkStationsKnown(Instant from, long nowMillis) {
         long lostAtMillis = state.getLineage().getStationsLostAtMillis();

@@ -109,6 +109,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         boolean isJoining = GroupChanges.isJoining(group, ownId);
         boolean isFirstJoin = isJoining && store.state.getEpoch(group.getId()) != group.getEpoch();
         adoptGroup(group);
+        loss.recordAcceptance();
         if (store.acceptsLoss() || isFirstJoin) {
             incarnations.rollbacks.clearStarts();
         }
@@ -529,6 +530,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
             store.feedHorizon.adoptLease(status.getFeedLeaseNanos());
         }
         store.feedHorizon.adoptGeneration(status.getFeedGeneration());
+        store.state.raiseAcceptedLoss(group.getId(), status.getAcceptedLossNanos());
         incarnations.learnStatus(peerId, status);
         handoff.recordStatus(peerId, status.getHandoff());
         return true;
@@ -539,6 +541,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .setHandoff(handoffStatus.setRequestedIncarnation(needsHandoff() ? getIncarnation() : 0))
                 .setWallTimeMillis(loop.wallTimeMillis())
+                .setAcceptedLossNanos(store.state.getAcceptedLossNanos(group.getId()))
                 .setFeedLeaseNanos(store.feedHorizon.getLeaseNanos())
                 .setFeedGeneration(store.feedHorizon.getGeneration());
         misplacedRows.addToStatus(status);

@@ -70,7 +70,10 @@ final class HistoryHandler {
                     .setFromNanos(request.getFeed().getFromNanos())
                     .setToNanos(Math.min(page.getToNanos(), Rows.toEpochNanos(Instant.MAX)))
                     .build();
+            long lossNanos = store.state.getAcceptedLossNanos(request.getGroup().getGroupId());
             reply.setPage(page.setFromNanos(fromNanos)
+                    .setAcceptedLossNanos(lossNanos < store.getAcceptedRange().getFromNanos() ? 0 : lossNanos)
+                    .setFutureRowsLoadedNanos(store.feedHorizon.getFutureRowsLoadedNanos())
                     .setFeedGeneration(store.feedHorizon.getGeneration())
                     .setLacksPurgedRows(store.purgePolicy.checkRange(range, /* skipsExpiredRows= */ true) != null));
         }

@@ -39,6 +39,18 @@ final class LossPolicy {
         return canClear;
     }
 
+    /** Makes lookups and the feed report a gap, if the operator has accepted a loss at this start. */
+    void recordAcceptance() {
+        if (store.acceptsLoss()) {
+            // A cursor reports each value once, so a further loss needs a higher one whatever the clock says.
+            store.state.raiseAcceptedLoss(
+                    groupId,
+                    Math.max(
+                            store.state.getAcceptedLossNanos(groupId) + 1,
+                            Math.max(store.feedHorizon.getPresentNanos(), store.feedHorizon.getClockNanos())));
+        }
+    }
+
     boolean isLossAccepted() {
         return store.acceptsLoss() || haveEarlierRowsExpired();
     }

@@ -134,6 +134,29 @@ class TableTest {
         assertHasEveryScan(0);
     }
 
+    /** The retry starts at a later segment, because the first has expired. */
+    @Test
+    void failedTableThatCannotBeDeletedIsNotLeftBesideItsReplacement() {
+        startCluster(1);
+        addScans(2_500, 1);
+        cluster.runFor(Duration.ofMinutes(6));
+        addScans(SCAN_COUNT + 5_000, 1);
+        TestCluster.Intake intake = cluster.get(0);
+        cluster.scheduler.runUntil(() -> !listTables(intake.disk).isEmpty(), Duration.ofMinutes(15));
+        intake.unwritableFileName = listTables(intake.disk).getFirst();
+        intake.undeletableFileName = intake.unwritableFileName;
+        cluster.scheduler.runUntil(
+                () -> !intake.disk.listFiles().contains(Segment.formatFileName(1)), RETENTION.multipliedBy(2));
+        cluster.runFor(Duration.ofMinutes(2));
+        long rowCount = intake.getMetric("storage_rows");
+
+        cluster.restart(0, intake.disk);
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
+        assertThat(cluster.get(0).getMetric("storage_rows")).isPositive().isEqualTo(rowCount);
+    }
+
     /** The damage is in the rows, the index, the summary or the seal, or the file is truncated or missing. */
     @ParameterizedTest
     @ValueSource(strings = {"1000", "-100000", "-100", "-1", "truncated", "missing"})
@@ -186,12 +209,20 @@ class TableTest {
         assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
     }
 
-    /** Every hundredth scan is of the second station, if there is one. */
     private void storeScans(int replicaCount) {
+        startCluster(replicaCount);
+        addScans(SCAN_COUNT, replicaCount);
+    }
+
+    private void startCluster(int replicaCount) {
         cluster = new TestCluster(1, replicaCount, replicaCount);
         cluster.waitUntilAllReady();
         cluster.setRetention(RETENTION);
-        while (scans.size() < SCAN_COUNT) {
+    }
+
+    /** Every hundredth scan is of the second station, if there is one. */
+    private void addScans(int totalCount, int replicaCount) {
+        while (scans.size() < totalCount) {
             List<EncodedScan> batch = IntStream.range(scans.size(), scans.size() + 500)
                     .mapToObj(index -> EncodedScan.of(Scan.builder(
                                     TestCluster.getId(index % 100 == 0 ? replicaCount - 1 : 0),

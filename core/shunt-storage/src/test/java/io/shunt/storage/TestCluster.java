@@ -69,6 +69,7 @@ final class TestCluster {
         boolean nextReadFails;
         String unreadableFilePattern = "";
         String unwritableFileName = "";
+        String undeletableFileName = "";
 
         Intake(SimulatedNode node, MemoryDisk disk) {
             this.node = node;
@@ -167,7 +168,10 @@ final class TestCluster {
             }
 
             @Override
-            public void delete(String name) {
+            public void delete(String name) throws IOException {
+                if (name.equals(undeletableFileName)) {
+                    throw new IOException("Input/output error");
+                }
                 disk.delete(name);
             }
         }

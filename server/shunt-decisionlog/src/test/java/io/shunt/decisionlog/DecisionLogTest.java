@@ -13,10 +13,13 @@ import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.decisionlog.spool.MemorySpool;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.execution.result.Decisions.QueryType;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.ScanStore;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -182,6 +185,60 @@ class DecisionLogTest {
 
         assertThat(cluster.startCoordinator().readFeed(null).gaps())
                 .anyMatch(gap -> !gap.to().isBefore(time));
+    }
+
+    /** Two replicas accept the loss, and the others recover from them. Those then outlast the first two. */
+    @Test
+    void acceptedLossOfAGroupsDisksIsAGapUntilTheRetentionHasPassed() throws IOException {
+        String cursor = cluster.readFeed(null).cursor();
+        Instant time = cluster.getTime();
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.crashIntakes(0, 1, 2, 3);
+        for (int index = 0; index < 4; index++) {
+            var disk = new MemoryDisk();
+            if (index < 2) {
+                disk.write(ScanStore.ACCEPT_LOSS_FILE_NAME, 0, new byte[0]);
+            }
+            cluster.startIntake(index, disk);
+        }
+        cluster.waitUntilReady();
+        cluster.restartIntakes(0, 1, 2, 3);
+        cluster.changeMembers(2, 3, 4, 5);
+
+        assertGapUntilTheRetentionHasPassed(cursor, time, "group-0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryThatMayHaveLostGroupsIsAGapUntilTheRetentionHasPassed(boolean isAccepted) {
+        String cursor = cluster.readFeed(null).cursor();
+        Instant time = cluster.getTime().truncatedTo(ChronoUnit.MILLIS);
+        cluster.publishTopology(cluster.topology.getState().toBuilder()
+                .setEpoch(2)
+                .setLineage(
+                        isAccepted
+                                ? CatalogLineage.newBuilder().setAcceptedLossAtMillis(time.toEpochMilli())
+                                : CatalogLineage.newBuilder().setStationsLostAtMillis(time.toEpochMilli())));
+
+        assertGapUntilTheRetentionHasPassed(cursor, time, "catalog");
+    }
+
+    private void assertGapUntilTheRetentionHasPassed(String cursor, Instant time, String source) {
+        DecisionPage feed = cluster.readFeed(cursor);
+        for (List<DecisionHistory.Gap> gaps : List.of(
+                feed.gaps(),
+                cluster.readFeed(null).gaps(),
+                cluster.findParcel("P").gaps())) {
+            assertThat(gaps)
+                    .singleElement()
+                    .matches(gap -> gap.coordinator().equals(source)
+                            && gap.from() == null
+                            && !gap.to().isBefore(time));
+        }
+        assertThat(cluster.readFeed(feed.cursor()).gaps()).isEmpty();
+        cluster.runFor(TestCluster.RETENTION.multipliedBy(2));
+        assertThat(cluster.findParcel("P").gaps()).isEmpty();
     }
 
     @Test

@@ -176,6 +176,27 @@ class FeedTest {
         assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsOnly("between");
     }
 
+    /** The cursor has read further into the future than the second record is, and no running replica sees the correction. */
+    @Test
+    void hasARecordFromTheFutureAlthoughEveryReplicaRestartedWithARightClock() {
+        String cursor = cluster.readFeed(null).cursor();
+        for (long offsetMillis : new long[] {7_200_000, 3_600_000}) {
+            IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, offsetMillis));
+            cluster.coordinator.getLoop().stepWallClock(offsetMillis);
+            cluster.storeScan(cluster.createScan(0, "P"));
+            cluster.recordScreen("P" + offsetMillis);
+            cluster.runFor(Duration.ofSeconds(3));
+            cluster.stopCoordinator();
+            cluster.restartIntakes(0, 1, 2, 3);
+
+            DecisionPage feed = cluster.startCoordinator().readFeed(cursor);
+
+            assertThat(listParcels(feed.decisions())).contains("P" + offsetMillis);
+            cursor = feed.cursor();
+        }
+        assertThat(cluster.readFeed(cursor).decisions()).isEmpty();
+    }
+
     @Test
     void expiredCursorGetsOneGapAndTheRetainedRecords() {
         String cursor = cluster.readFeed(null).cursor();

@@ -55,6 +55,17 @@ class FileSpoolTest {
                 .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(12), time));
     }
 
+    @Test
+    void gapOfACrashSoonAfterTheFirstStartHasAStart() {
+        cluster.runFor(Duration.ofMillis(1_100));
+        Instant time = cluster.getTime();
+        cluster.recordScreen("P");
+
+        assertThat(cluster.startCoordinator().readFeed(null).gaps())
+                .singleElement()
+                .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(1), time));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void cleanStopLeavesNoGap(boolean hasBacklog) {

@@ -42,6 +42,8 @@ public final class Lineages {
                         .setHighestEpoch(lostTopology.getEpoch())
                         .setGenerationNumber(current.getGenerationNumber())
                         .setStationsLostAtMillis(current.getStationsLostAtMillis())
+                        .setAcceptedLossAtMillis(
+                                Math.max(current.getAcceptedLossAtMillis(), lost.getAcceptedLossAtMillis()))
                         .setVersionFloor(lastReservedVersion == 0 ? 0 : lastReservedVersion + SAFETY_MARGIN));
         lostTopology.getAmbiguousVersionsList().stream()
                 .filter(range -> !topology.getAmbiguousVersionsList().contains(range))

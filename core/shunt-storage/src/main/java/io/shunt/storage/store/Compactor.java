@@ -74,6 +74,9 @@ final class Compactor {
     private final BackgroundExecutor readExecutor;
     private final LongAdder tableCounter;
     private @Nullable Job job;
+    /** The file of a failed job, until it is deleted. A start could not resolve it beside a later table of the same segments. */
+    private @Nullable SegmentFile failedFile;
+
     private long nextStartNanos;
     /** The tables whose segments have not been deleted yet. */
     private final Set<Segment> newTables = new HashSet<>();
@@ -133,6 +136,10 @@ final class Compactor {
     /** Starts a job if one is due. The store must be loaded, and have no unrepaired damage. */
     void startJob() {
         if (job != null || loop.nanoTime() < nextStartNanos) {
+            return;
+        }
+        if (failedFile != null) {
+            deleteFailedFile(failedFile);
             return;
         }
         boolean isUrgent = store.getSegments().values().stream()
@@ -254,11 +261,22 @@ final class Compactor {
             return;
         }
         job = null;
-        nextStartNanos = loop.nanoTime() + RETRY_NANOS;
         LOG.error("Cannot write table {}; keeping its segments", failed.file.formatName(), exception);
-        store.deleteFile(failed.file);
+        deleteFailedFile(failed.file);
         if (exception instanceof BlockReader.CorruptionException corruption) {
             store.reportReadFailure(corruption.segment, exception);
         }
+    }
+
+    private void deleteFailedFile(SegmentFile file) {
+        failedFile = file;
+        nextStartNanos = loop.nanoTime() + RETRY_NANOS;
+        writeExecutor.submit(
+                () -> {
+                    disk.delete(file.formatName());
+                    return file;
+                },
+                _ -> failedFile = null,
+                exception -> LOG.error("Cannot delete table {}; retrying", file.formatName(), exception));
     }
 }

@@ -34,6 +34,7 @@ public final class DurableState {
     private final Map<Integer, RollbackQuorum> rollbacksByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
     private final Map<Integer, Long> epochByGroupId = new TreeMap<>();
+    private final Map<Integer, Long> acceptedLossNanosByGroupId = new TreeMap<>();
     /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
     private long uncheckedStartPosition = -1;
 
@@ -71,6 +72,7 @@ public final class DurableState {
                 getHistory(group.getGroupId()).merge(group);
                 getRollbacks(group.getGroupId()).merge(group);
                 epochByGroupId.merge(group.getGroupId(), group.getEpoch(), Math::max);
+                raiseAcceptedLoss(group.getGroupId(), group.getAcceptedLossNanos());
                 if (group.getLostRows()) {
                     setLostRows(group.getGroupId(), true);
                 }
@@ -125,6 +127,18 @@ public final class DurableState {
         }
     }
 
+    /** Returns the feed time up to which an operator has given up rows of the group, or 0. */
+    public long getAcceptedLossNanos(int groupId) {
+        return acceptedLossNanosByGroupId.getOrDefault(groupId, 0L);
+    }
+
+    public void raiseAcceptedLoss(int groupId, long feedNanos) {
+        if (feedNanos > getAcceptedLossNanos(groupId)) {
+            acceptedLossNanosByGroupId.put(groupId, feedNanos);
+            markDirty();
+        }
+    }
+
     public long getEpoch(int groupId) {
         return epochByGroupId.getOrDefault(groupId, 0L);
     }
@@ -172,6 +186,7 @@ public final class DurableState {
                 .setGroupId(groupId)
                 .setLostRows(hasLostRows(groupId))
                 .setRollback(getRollbacks(groupId).createState())
+                .setAcceptedLossNanos(getAcceptedLossNanos(groupId))
                 .setEpoch(getEpoch(groupId))));
         watermark.writeTo(builder);
         manifest.writeTo(builder);

@@ -33,6 +33,7 @@ public final class FeedHorizon {
     private long horizonNanos;
     private long clockNanos;
     private long clockReadNanos;
+    private long futureRowsLoadedNanos;
 
     FeedHorizon(EventLoop loop, DurableState state, RetentionWindow window) {
         this.loop = loop;
@@ -72,7 +73,19 @@ public final class FeedHorizon {
         return feedNanos <= getPresentNanos() + MAX_LEAD_NANOS;
     }
 
-    void recordRow(long feedNanos) {
+    void recordLoadedRow(long feedNanos) {
+        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS) {
+            futureRowsLoadedNanos = getPresentNanos();
+        }
+        recordRow(feedNanos);
+    }
+
+    /** Returns when the store last loaded a row that is far in the future, or 0. No reset need have followed the write of such a row. */
+    public long getFutureRowsLoadedNanos() {
+        return futureRowsLoadedNanos;
+    }
+
+    private void recordRow(long feedNanos) {
         if (feedNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
             clockNanos = Math.max(getClockNanos(), feedNanos);
         }

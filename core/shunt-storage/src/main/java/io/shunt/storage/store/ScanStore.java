@@ -529,7 +529,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         index.apply(delta, state.getWatermarkSecond(), /* loaded= */ true);
         segment.extents.getExtents().stream()
                 .filter(Extent::hasDecisions)
-                .forEach(extent -> feedHorizon.recordRow(extent.maxNanos));
+                .forEach(extent -> feedHorizon.recordLoadedRow(extent.maxNanos));
         listener.onStationsChanged(segment.stations);
         unloadedFiles.removeFirst();
         loadNextSegment();

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class FeedPoll {
     static final String PURGED_EARLY_REASON =
             "rows were purged before the end of their retention, because clocks were wrong";
+
+    static final String ACCEPTED_LOSS_REASON = "an operator accepted the loss of the group's rows with accept-loss";
+    static final String RECOVERY_REASON =
+            "a recovery of the catalog may have lost replica groups or coordinators, whose records are then only on their disks";
+    static final String CATALOG_NAME = "catalog";
 
     /** A row less far beyond the fence waits for a later fence. */
     private static final long MIN_FUTURE_NANOS = SECONDS.toNanos(30);
@@ -96,6 +102,7 @@ final class FeedPoll {
     void startRound() {
         Topology topology = topologySource.get();
         reportRemovals(topology);
+        reportRecovery(topology);
         List<ReplicaGroup> groups = topology.getState().getGroupsList().stream()
                 .filter(group -> !topology.isGroupEmpty(group.getId()))
                 .toList();
@@ -130,6 +137,26 @@ final class FeedPoll {
         }
     }
 
+    private void reportRecovery(Topology topology) {
+        long lossMillis = topology.getLastLossMillis();
+        if (lossMillis > cursor.getRecoveriesThroughMillis()) {
+            cursor.setRecoveriesThroughMillis(lossMillis);
+            addGap(CATALOG_NAME, null, Instant.ofEpochMilli(lossMillis), RECOVERY_REASON);
+        }
+    }
+
+    private void reportAcceptedLoss(ReplicaGroup group, List<HistoryPage> pages) {
+        long lossNanos = findMaximum(pages, HistoryPage::getAcceptedLossNanos);
+        if (lossNanos > cursor.getAcceptedLossNanosByGroupIdOrDefault(group.getId(), 0)) {
+            cursor.putAcceptedLossNanosByGroupId(group.getId(), lossNanos);
+            addGap(GroupReader.formatName(group), null, Instant.EPOCH.plusNanos(lossNanos), ACCEPTED_LOSS_REASON);
+        }
+    }
+
+    static long findMaximum(List<HistoryPage> pages, ToLongFunction<HistoryPage> field) {
+        return pages.stream().mapToLong(field).max().orElseThrow();
+    }
+
     /** Reads in the epoch that confirmed the fence, or a later one. */
     private void readGroup(ReplicaGroup fencedGroup, long closedNanos, int maxBytes) {
         ReplicaGroup group =
@@ -155,10 +182,7 @@ final class FeedPoll {
             if (pages.isEmpty()) {
                 finishGroup();
             } else if (!rewindAfterReset(group, query, pages) && addPages(group, query, pages)) {
-                readFutureRows(
-                        group,
-                        query,
-                        pages.stream().mapToLong(HistoryPage::getEndNanos).max().orElseThrow());
+                readFutureRows(group, query, pages);
             } else {
                 hasMore = true;
                 finishGroup();
@@ -168,8 +192,7 @@ final class FeedPoll {
 
     /** Returns whether the group has accepted rows behind the cursor, which then starts again. */
     private boolean rewindAfterReset(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        long generation =
-                pages.stream().mapToLong(HistoryPage::getFeedGeneration).max().orElseThrow();
+        long generation = findMaximum(pages, HistoryPage::getFeedGeneration);
         if (generation <= cursor.getGenerationByGroupIdOrDefault(group.getId(), 0)) {
             return false;
         }
@@ -190,7 +213,13 @@ final class FeedPoll {
     }
 
     /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
-    private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, long endNanos) {
+    private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, List<HistoryPage> fencedPages) {
+        long loadedNanos = findMaximum(fencedPages, HistoryPage::getFutureRowsLoadedNanos);
+        if (loadedNanos > cursor.getFutureRowsLoadedNanosByGroupIdOrDefault(group.getId(), 0)) {
+            cursor.putFutureRowsLoadedNanosByGroupId(group.getId(), loadedNanos)
+                    .removeFutureNanosByGroupId(group.getId());
+        }
+        long endNanos = findMaximum(fencedPages, HistoryPage::getEndNanos);
         long fromNanos = Math.max(
                 fencedQuery.getToNanos() + MIN_FUTURE_NANOS, cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
         if (fromNanos >= endNanos) {
@@ -223,8 +252,8 @@ final class FeedPoll {
 
     /** Returns whether the pages reach the end of the query. */
     private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        long fromNanos =
-                pages.stream().mapToLong(HistoryPage::getFromNanos).max().orElseThrow();
+        reportAcceptedLoss(group, pages);
+        long fromNanos = findMaximum(pages, HistoryPage::getFromNanos);
         long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElseThrow();
         String name = GroupReader.formatName(group);
         Instant from = Instant.EPOCH.plusNanos(query.getFromNanos());

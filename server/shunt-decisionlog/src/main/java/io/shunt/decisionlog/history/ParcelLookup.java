@@ -44,6 +44,12 @@ public final class ParcelLookup {
             query.setFrom(request.getFrom());
             retainedFromNanos = Rows.toEpochNanos(ScanCodec.decodeTime(request.getFrom()));
         }
+        if (topology.getLastLossMillis() > 0) {
+            reports.addReportsBuilder()
+                    .setCoordinator(FeedPoll.CATALOG_NAME)
+                    .addGaps(DecisionCodec.encodeGap(
+                            null, Instant.ofEpochMilli(topology.getLastLossMillis()), FeedPoll.RECOVERY_REASON));
+        }
         pendingCount = 1;
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
             if (!topology.isGroupEmpty(group.getId())) {
@@ -89,6 +95,11 @@ public final class ParcelLookup {
         }
         if (pages.stream().anyMatch(HistoryPage::getLacksPurgedRows)) {
             report.addGaps(DecisionCodec.encodeGap(null, null, FeedPoll.PURGED_EARLY_REASON));
+        }
+        long lossNanos = FeedPoll.findMaximum(pages, HistoryPage::getAcceptedLossNanos);
+        if (lossNanos > 0) {
+            report.addGaps(
+                    DecisionCodec.encodeGap(null, Instant.EPOCH.plusNanos(lossNanos), FeedPoll.ACCEPTED_LOSS_REASON));
         }
         return report;
     }

@@ -233,7 +233,12 @@ public final class FileSpool implements Spool {
 
     @Override
     public void setConfirmedMillis(long newConfirmedMillis) {
+        boolean isFirst = confirmedMillis == 0 && newConfirmedMillis != 0;
         confirmedMillis = newConfirmedMillis;
+        if (isFirst) {
+            // Otherwise the gap of a crash before the periodic save would have no start.
+            runInBackground("mark", directory::saveConfirmedTime);
+        }
     }
 
     long getConfirmedMillis() {
