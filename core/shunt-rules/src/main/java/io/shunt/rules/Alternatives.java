@@ -1,42 +1,42 @@
 package io.shunt.rules;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** A text in which some positions have several candidates. */
-final class Alternatives {
+/** A text in which each position has one or more choices. A choice is one code point, or {@code ss}. */
+record Alternatives(List<List<String>> positions) {
     /** Bounds the characters in all combinations, whose number is exponential in the positions. */
     private static final int MAX_COMBINED_LENGTH = 8_192;
 
-    private final List<List<String>> pieces = new ArrayList<>();
-
-    void append(String text) {
-        pieces.add(List.of(text));
+    static Alternatives of(String text) {
+        return new Alternatives(text.codePoints()
+                .mapToObj(codePoint -> List.of(Character.toString(codePoint)))
+                .toList());
     }
 
-    void append(List<String> candidates) {
-        pieces.add(candidates);
-    }
-
-    /** Returns the text with the first candidate of each position. */
+    /** Returns the text with the first choice of each position. */
     String getFirst() {
-        var text = new StringBuilder();
-        pieces.forEach(candidates -> text.append(candidates.getFirst()));
-        return text.toString();
+        return positions.stream().map(List::getFirst).collect(Collectors.joining());
     }
 
-    /** Combines the candidates of the first positions, as many as {@code textLength} allows, with the first of each other. */
-    List<String> listCombinations(int textLength) {
+    /** Returns whether the combinations are few enough to be listed. Otherwise a {@link Lattice} searches them. */
+    boolean isEnumerable() {
+        long length = positions.size();
+        for (int index = 0; index < positions.size() && length <= MAX_COMBINED_LENGTH; index++) {
+            length *= positions.get(index).size();
+        }
+        return length <= MAX_COMBINED_LENGTH;
+    }
+
+    List<String> listCombinations() {
         List<String> prefixes = List.of("");
         var suffix = new StringBuilder();
-        boolean isFull = false;
-        for (List<String> candidates : pieces) {
-            isFull |= candidates.size() > 1 && prefixes.size() * candidates.size() * textLength > MAX_COMBINED_LENGTH;
-            if (isFull || candidates.size() == 1) {
-                suffix.append(candidates.getFirst());
+        for (List<String> choices : positions) {
+            if (choices.size() == 1) {
+                suffix.append(choices.getFirst());
             } else {
                 prefixes = prefixes.stream()
-                        .flatMap(prefix -> candidates.stream().map(candidate -> prefix + suffix + candidate))
+                        .flatMap(prefix -> choices.stream().map(choice -> prefix + suffix + choice))
                         .toList();
                 suffix.setLength(0);
             }

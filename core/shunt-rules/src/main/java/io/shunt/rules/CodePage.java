@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A single-byte encoding in which another system may have decoded UTF-8, so that {@code ö} became {@code Ã¶}. */
@@ -32,7 +33,7 @@ enum CodePage {
     @SuppressWarnings("ImmutableEnumChecker") // Only the constructor writes it.
     private final Map<Character, String> exactBytes = new HashMap<>();
 
-    /** The bytes, in ascending order, that each character may have been before a change of letter case. */
+    /** The bytes, in ascending order, that each character may have been before a change of letter case or a replacement by U+FFFD. */
     @SuppressWarnings("ImmutableEnumChecker") // Only the constructor writes it.
     private final Map<Character, String> caselessBytes = new HashMap<>();
 
@@ -44,7 +45,7 @@ enum CodePage {
             decoded.append(character);
             exactBytes.put(character, String.valueOf(value));
             for (char variant : new HashSet<>(
-                    List.of(character, Character.toLowerCase(character), Character.toUpperCase(character)))) {
+                    List.of(mapped, character, Character.toLowerCase(character), Character.toUpperCase(character)))) {
                 caselessBytes.merge(variant, String.valueOf(value), String::concat);
             }
         }
@@ -67,79 +68,116 @@ enum CodePage {
 
     /** Decodes each run of non-ASCII characters whose bytes in this code page are valid UTF-8. */
     String repairText(String text) {
-        Alternatives repairs = repairRuns(text, exactBytes);
+        Alternatives repairs = hasSequence(text, exactBytes) ? repairExactly(Alternatives.of(text)) : null;
         return repairs == null ? text : repairs.getFirst();
+    }
+
+    /** Like {@link #repairText} for all choices of {@code pattern}. Returns null if it repairs nothing. */
+    @Nullable
+    Alternatives repairExactly(Alternatives pattern) {
+        return repairRuns(pattern.positions(), exactBytes);
     }
 
     /** Like {@link #repairText} for a text whose letter case may have changed since. Returns null if it repairs nothing. */
     @Nullable
     Alternatives repairIgnoringCase(String text) {
-        return repairRuns(text, caselessBytes);
+        return hasSequence(text, caselessBytes)
+                ? repairRuns(Alternatives.of(text).positions(), caselessBytes)
+                : null;
     }
 
-    private static @Nullable Alternatives repairRuns(String text, Map<Character, String> bytesByCharacter) {
-        Alternatives repairs = null;
-        int copiedEnd = 0;
-        for (int start = 0, end; start < text.length(); start = end + 1) {
-            end = start;
-            while (end < text.length() && text.charAt(end) >= ASCII_END) {
-                end++;
+    /** Spares most text the allocation of its positions. */
+    private static boolean hasSequence(String text, Map<Character, String> bytesByCharacter) {
+        for (int index = 1; index < text.length(); index++) {
+            if (text.charAt(index) >= ASCII_END
+                    && isContinuation(bytesByCharacter.getOrDefault(text.charAt(index), ""))
+                    && isLead(bytesByCharacter.getOrDefault(text.charAt(index - 1), ""))) {
+                return true;
             }
-            List<List<String>> letters = end - start < 2 ? List.of() : decodeRun(text, start, end, bytesByCharacter);
+        }
+        return false;
+    }
+
+    private static @Nullable Alternatives repairRuns(
+            List<List<String>> positions, Map<Character, String> bytesByCharacter) {
+        List<List<String>> repairs = new ArrayList<>();
+        int copiedEnd = 0;
+        for (int start = 0, end; start < positions.size(); start = end + 1) {
+            List<String> run = new ArrayList<>();
+            for (end = start;
+                    end < positions.size() && positions.get(end).getFirst().charAt(0) >= ASCII_END;
+                    end++) {
+                run.add(findBytes(positions.get(end), bytesByCharacter));
+            }
+            List<List<String>> letters = decodeRun(run, end == positions.size());
             if (!letters.isEmpty()) {
-                repairs = repairs == null ? new Alternatives() : repairs;
-                repairs.append(text.substring(copiedEnd, start));
-                letters.forEach(repairs::append);
+                repairs.addAll(positions.subList(copiedEnd, start));
+                repairs.addAll(letters);
                 copiedEnd = end;
             }
         }
-        if (repairs != null) {
-            repairs.append(text.substring(copiedEnd));
+        if (copiedEnd == 0) {
+            return null;
         }
-        return repairs;
+        repairs.addAll(positions.subList(copiedEnd, positions.size()));
+        return new Alternatives(repairs);
     }
 
-    /** Returns the candidates of each code point, or an empty list if the run is not misdecoded UTF-8. */
-    private static List<List<String>> decodeRun(
-            String text, int start, int end, Map<Character, String> bytesByCharacter) {
+    /** Returns the bytes of all {@code choices}, in ascending order. */
+    private static String findBytes(List<String> choices, Map<Character, String> bytesByCharacter) {
+        if (choices.size() == 1) {
+            return bytesByCharacter.getOrDefault(choices.getFirst().charAt(0), "");
+        }
+        var bytes = new StringBuilder();
+        choices.stream()
+                .flatMapToInt(choice ->
+                        bytesByCharacter.getOrDefault(choice.charAt(0), "").chars())
+                .sorted()
+                .forEach(bytes::appendCodePoint);
+        return bytes.toString();
+    }
+
+    /** Returns the choices of each code point, or an empty list if the bytes of {@code run} are not UTF-8. */
+    private static List<List<String>> decodeRun(List<String> run, boolean endsText) {
         List<List<String>> letters = new ArrayList<>();
-        for (int index = start; index < end; ) {
-            String leadBytes = bytesByCharacter.getOrDefault(text.charAt(index), "");
-            if (leadBytes.isEmpty() || leadBytes.charAt(leadBytes.length() - 1) < MIN_LEAD_BYTE) {
+        for (int index = 0; index < run.size(); ) {
+            if (!isLead(run.get(index))) {
                 return List.of();
             }
             int length = 1;
-            while (length < Math.min(MAX_SEQUENCE_LENGTH, end - index)
-                    && isContinuation(bytesByCharacter.get(text.charAt(index + length)))) {
+            while (length < Math.min(MAX_SEQUENCE_LENGTH, run.size() - index)
+                    && isContinuation(run.get(index + length))) {
                 length++;
             }
-            boolean mayBeCut = index + length == text.length();
-            List<String> candidates = length > 1 ? decodeSequence(text, index, length, bytesByCharacter) : List.of();
-            while (candidates.isEmpty() && length > 2) {
-                candidates = decodeSequence(text, index, --length, bytesByCharacter);
+            boolean mayBeCut = endsText && index + length == run.size();
+            List<String> choices = length > 1 ? decodeSequence(run.subList(index, index + length)) : List.of();
+            while (choices.isEmpty() && length > 2) {
+                choices = decodeSequence(run.subList(index, index + --length));
             }
-            if (candidates.isEmpty()) {
+            if (choices.isEmpty()) {
                 return mayBeCut ? letters : List.of();
             }
-            letters.add(candidates);
+            letters.add(choices);
             index += length;
         }
         return letters;
     }
 
-    private static boolean isContinuation(@Nullable String bytes) {
-        return bytes != null && bytes.charAt(0) < 0xC0;
+    private static boolean isLead(String bytes) {
+        return !bytes.isEmpty() && bytes.charAt(bytes.length() - 1) >= MIN_LEAD_BYTE;
     }
 
-    /** Returns each code point other than U+FFFD whose UTF-8 the {@code length} characters from {@code start} may be. */
-    private static List<String> decodeSequence(
-            String text, int start, int length, Map<Character, String> bytesByCharacter) {
-        var sequences = new Alternatives();
-        for (int index = start; index < start + length; index++) {
-            sequences.append(List.of(
-                    bytesByCharacter.getOrDefault(text.charAt(index), "").split("", 0)));
+    private static boolean isContinuation(String bytes) {
+        return !bytes.isEmpty() && bytes.charAt(0) < 0xC0;
+    }
+
+    /** Returns each code point other than U+FFFD whose UTF-8 has one byte of each element of {@code sequence}. */
+    private static List<String> decodeSequence(List<String> sequence) {
+        Stream<String> encodings = Stream.of("");
+        for (String bytes : sequence) {
+            encodings = encodings.flatMap(prefix -> bytes.chars().mapToObj(value -> prefix + (char) value));
         }
-        return sequences.listCombinations(length).stream()
+        return encodings
                 .map(bytes -> new String(bytes.getBytes(StandardCharsets.ISO_8859_1), UTF_8))
                 .filter(decoded -> decoded.indexOf('\uFFFD') < 0 && decoded.codePointCount(0, decoded.length()) == 1)
                 .toList();

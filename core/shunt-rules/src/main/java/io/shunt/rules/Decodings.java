@@ -1,7 +1,10 @@
 package io.shunt.rules;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,19 +14,25 @@ final class Decodings {
     /** An ASCII text without any of these has no other decoding. {@link PhraseSearch} tests for the same characters. */
     static final String ASCII_MARKS = "&%<=?\\_";
 
-    private static final Pattern LOST_RUN =
-            Pattern.compile("(?<=\\p{L})[?\uFFFD]++|(?<![?\uFFFD])(?:[?\uFFFD]++(?=\\p{L})|\\?*+\uFFFD[?\uFFFD]*+)");
+    /** Question marks that no letter touches are a lost run only if they can be one letter, and are no placeholder for the whole field. */
+    private static final Pattern LOST_RUN = Pattern.compile("""
+            (?x) (?<=\\p{L}) M++
+            | (?<!M) (?: M++ (?=\\p{L}) | \\?*+ \\uFFFD M*+ | (?!\\A\\?+\\z) \\?{1,2}+ (?!M) )
+            """.replace("M", "[?\\uFFFD]"));
 
     /** An encoder replaces a letter, each byte of its UTF-8, or each byte of that after a misdecoding. */
     private static final int MAX_MARKS_PER_LETTER = 4;
-
-    /** The bytes that Windows-1252 does not define, which a decoder replaces. */
-    private static final List<String> LOST_BYTES = List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D");
 
     /** The base letters of the usual European letters outside ASCII. */
     private static final List<String> LOST_LETTERS = List.of("a", "c", "e", "i", "l", "n", "o", "s", "u", "z", "ss");
 
     private static final List<CodePage> CODE_PAGES = List.of(CodePage.values());
+
+    /**
+     * @param texts the decodings, and the combinations of each pattern that has few
+     * @param latticePatterns the other patterns
+     */
+    record Guesses(Set<String> texts, List<Alternatives> latticePatterns) {}
 
     private Decodings() {}
 
@@ -41,38 +50,50 @@ final class Decodings {
     }
 
     /** Like {@link #listDecodings}, and also guesses what a change of letter case or a replacement character has lost. */
-    static Set<String> listDecodingsAndGuesses(String text, MatchingVersion version) {
-        Set<String> certainDecodings = listDecodings(text, version);
+    static Guesses guessTexts(String text, MatchingVersion version) {
+        Set<String> decodings = listDecodings(text, version);
         if (!version.isAtLeast(MatchingVersion.V4)
-                || (certainDecodings.size() == 1 && text.indexOf('?') < 0 && text.indexOf('\uFFFD') < 0)) {
-            return certainDecodings;
+                || (decodings.size() == 1 && text.indexOf('?') < 0 && text.indexOf('\uFFFD') < 0)) {
+            return new Guesses(decodings, List.of());
         }
-        Set<String> decodings = new LinkedHashSet<>(certainDecodings);
-        String unescaped = Escapes.unescape(text);
-        for (CodePage codePage : CODE_PAGES) {
-            Alternatives repairs = codePage.repairIgnoringCase(unescaped);
-            if (repairs != null) {
-                repairs.listCombinations(text.length()).forEach(repair -> addRepair(codePage, repair, decodings));
+        var guesses = new Guesses(new LinkedHashSet<>(decodings), new ArrayList<>());
+        for (Alternatives pattern : listPatterns(Escapes.unescape(text))) {
+            if (pattern.isEnumerable()) {
+                guesses.texts().addAll(pattern.listCombinations());
+            } else {
+                guesses.latticePatterns().add(pattern);
             }
         }
-        for (String guess : listGuesses(unescaped, 1, LOST_BYTES, text.length())) {
-            addRepairs(CodePage.WINDOWS_1252, guess, decodings);
-        }
-        for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
-            decodings.addAll(listGuesses(unescaped, markCount, LOST_LETTERS, text.length()));
-        }
-        return decodings;
+        return guesses;
     }
 
-    /** Returns what a name may have been before the letter or escape inside which a label cut it. */
-    static List<String> listCutDecodings(String text, Set<String> decodings, MatchingVersion version) {
+    /** Returns what a name may have been before the letter or escape inside which a label cut it, apart from its {@code guesses}. */
+    static Guesses guessCutTexts(String text, Guesses guesses, MatchingVersion version) {
         String shortened = Escapes.removeCutEnd(text);
-        return (shortened.length() == text.length() ? decodings : listDecodingsAndGuesses(shortened, version))
-                .stream()
-                        .map(decoding -> removeCutLetter(decoding, !decoding.equals(shortened)))
-                        .filter(decoding -> !decodings.contains(decoding))
-                        .distinct()
-                        .toList();
+        boolean isShorter = shortened.length() < text.length();
+        Guesses shortenedGuesses = isShorter ? guessTexts(shortened, version) : guesses;
+        Set<String> texts = new LinkedHashSet<>();
+        shortenedGuesses.texts().forEach(guess -> texts.add(removeCutLetter(guess, !guess.equals(shortened))));
+        texts.removeAll(guesses.texts());
+        return new Guesses(texts, isShorter ? shortenedGuesses.latticePatterns() : List.of());
+    }
+
+    private static Set<Alternatives> listPatterns(String text) {
+        Set<Alternatives> patterns = new LinkedHashSet<>();
+        String marked = LOST_RUN.matcher(text).replaceAll(run -> "\uFFFD".repeat(run.end() - run.start()));
+        for (String source : marked.equals(text) ? List.of(text) : List.of(text, marked)) {
+            for (CodePage codePage : CODE_PAGES) {
+                Alternatives repairs = codePage.repairIgnoringCase(source);
+                if (repairs != null) {
+                    patterns.add(repairs);
+                    patterns.add(Objects.requireNonNullElse(codePage.repairExactly(repairs), repairs));
+                }
+            }
+        }
+        for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
+            addLostLetters(text, markCount, patterns);
+        }
+        return patterns;
     }
 
     /** Returns whether {@code text} is ASCII without {@link #ASCII_MARKS}, so that decodings and guesses add no reading. */
@@ -118,19 +139,21 @@ final class Decodings {
         decodings.add(codePage.repairText(repaired));
     }
 
-    /** Replaces each {@code markCount} lost characters with one of {@code candidates}, in each run that they divide. */
-    private static List<String> listGuesses(String text, int markCount, List<String> candidates, int textLength) {
-        var guesses = new Alternatives();
+    /** Adds the pattern with a lost letter for each {@code markCount} characters, in each lost run that they divide. */
+    private static void addLostLetters(String text, int markCount, Set<Alternatives> patterns) {
+        List<List<String>> positions = new ArrayList<>();
         int copiedEnd = 0;
         for (Matcher run = LOST_RUN.matcher(text); run.find(); ) {
             if ((run.end() - run.start()) % markCount == 0) {
-                guesses.append(text.substring(copiedEnd, run.start()));
-                for (copiedEnd = run.start(); copiedEnd < run.end(); copiedEnd += markCount) {
-                    guesses.append(candidates);
-                }
+                positions.addAll(
+                        Alternatives.of(text.substring(copiedEnd, run.start())).positions());
+                positions.addAll(Collections.nCopies((run.end() - run.start()) / markCount, LOST_LETTERS));
+                copiedEnd = run.end();
             }
         }
-        guesses.append(text.substring(copiedEnd));
-        return copiedEnd == 0 ? List.of() : guesses.listCombinations(textLength);
+        if (copiedEnd > 0) {
+            positions.addAll(Alternatives.of(text.substring(copiedEnd)).positions());
+            patterns.add(new Alternatives(positions));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.shunt.rules;
 
 import io.shunt.protocol.codec.ScanFields;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +15,10 @@ final class FieldText {
     /** A shorter field is searched faster than a result is looked up. */
     private static final int MIN_MEMOIZED_BYTE_COUNT = 128;
 
-    private static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
+    static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
 
     private static final NormalizedText[] NO_READINGS = {};
+    private static final Decodings.Guesses NO_GUESSES = new Decodings.Guesses(Set.of(), List.of());
 
     final int fieldNumber;
 
@@ -33,7 +35,7 @@ final class FieldText {
         final NormalizedText[] readings;
         final int textLength;
 
-        /** The readings from this index are those of {@link Decodings#listCutDecodings}. */
+        /** The readings from this index are those of {@link Decodings#guessCutTexts}. */
         final int cutReadingsStart;
 
         /** Many rules can share a phrase. */
@@ -41,6 +43,9 @@ final class FieldText {
 
         @Nullable
         String exemptionName;
+
+        @Nullable
+        Lattice lattice;
 
         Cache(NormalizedText[] readings, NormalizedText[] cutReadings, int textLength) {
             this.textLength = textLength;
@@ -65,6 +70,12 @@ final class FieldText {
 
     NormalizedText[] getReadings(ScanFields scan) {
         return getCache(scan).readings;
+    }
+
+    /** Returns the guesses that are too many to be readings. {@link PhraseSearch} has read each field that can have some. */
+    @Nullable
+    Lattice findLattice() {
+        return cache == null ? null : cache.lattice;
     }
 
     /** Returns the form in which {@code except_party} compares the field. */
@@ -99,12 +110,19 @@ final class FieldText {
         if (Decodings.isPlainAscii(text)) {
             return new Cache(addStrippedReadings(NormalizedText.createReadings(text)), NO_READINGS, text.length());
         }
-        Set<String> decodings = Decodings.listDecodingsAndGuesses(text, version);
+        Decodings.Guesses guesses = Decodings.guessTexts(text, version);
         boolean mayBeCut = kind == Terms.PARTY
                 && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
                 && version.isAtLeast(MatchingVersion.V4);
-        List<String> cutDecodings = mayBeCut ? Decodings.listCutDecodings(text, decodings, version) : List.of();
-        return new Cache(readDecodings(decodings), readDecodings(cutDecodings), text.length());
+        Decodings.Guesses cutGuesses = mayBeCut ? Decodings.guessCutTexts(text, guesses, version) : NO_GUESSES;
+        var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
+        if (!guesses.latticePatterns().isEmpty()
+                || !cutGuesses.latticePatterns().isEmpty()) {
+            List<Alternatives> patterns = new ArrayList<>(guesses.latticePatterns());
+            patterns.addAll(cutGuesses.latticePatterns());
+            forms.lattice = new Lattice(patterns, kind, mayBeCut);
+        }
+        return forms;
     }
 
     private NormalizedText[] readDecodings(Collection<String> decodings) {

@@ -110,7 +110,7 @@ final class NameEdits {
         return edits.build();
     }
 
-    private static boolean isEditable(String phrase, int start, int end) {
+    static boolean isEditable(String phrase, int start, int end) {
         for (int index = start; index < end; index++) {
             if (Terms.isDigit(phrase.charAt(index)) || Character.isSurrogate(phrase.charAt(index))) {
                 return false;
@@ -119,7 +119,7 @@ final class NameEdits {
         return end - start >= MIN_WORD_LENGTH;
     }
 
-    private static int findWordEnd(String phrase, int start) {
+    static int findWordEnd(String phrase, int start) {
         int end = start;
         while (end < phrase.length() && !NormalizedText.isGap(phrase.charAt(end))) {
             end++;

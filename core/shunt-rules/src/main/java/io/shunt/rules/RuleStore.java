@@ -339,7 +339,7 @@ final class RuleStore {
         return false;
     }
 
-    /** Of a range of a rule's phrases, it compares only those whose key the field has. */
+    /** Of a range of a rule's phrases, it compares with the readings only those whose key the field has. */
     private boolean containsAny(int ordinal, int firstPhrase, int endPhrase, ScanFeatures scan, FieldText field) {
         int start = getKeyStart(ordinal) + firstPhrase;
         int end = getKeyStart(ordinal) + endPhrase;
@@ -351,6 +351,29 @@ final class RuleStore {
                 if (field.contains(scan.fields, text, stringOffsets.get(string), stringOffsets.get(string + 1))) {
                     return true;
                 }
+            }
+        }
+        Lattice lattice = field.findLattice();
+        return lattice != null && matchesLattice(ordinal, firstPhrase, endPhrase, lattice);
+    }
+
+    /** Adds each rule with a phrase of {@code kind} that matches {@code lattice}. A lattice has no keys to look up. */
+    void collectLatticeMatches(Lattice lattice, int kind, IntList ordinals) {
+        for (int ordinal = 0; ordinal < size; ordinal++) {
+            int partyCount = getField(ordinal, PARTY_COUNT);
+            if (kind == Terms.PARTY
+                    ? matchesLattice(ordinal, 0, partyCount, lattice)
+                    : matchesLattice(ordinal, partyCount, getField(ordinal, PHRASE_COUNT), lattice)) {
+                ordinals.add(ordinal);
+            }
+        }
+    }
+
+    private boolean matchesLattice(int ordinal, int firstPhrase, int endPhrase, Lattice lattice) {
+        int firstString = getField(ordinal, FIRST_STRING) + 1;
+        for (int string = firstString + firstPhrase; string < firstString + endPhrase; string++) {
+            if (lattice.matches(text, stringOffsets.get(string), stringOffsets.get(string + 1))) {
+                return true;
             }
         }
         return false;

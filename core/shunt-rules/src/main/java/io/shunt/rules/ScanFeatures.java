@@ -28,9 +28,9 @@ final class ScanFeatures {
     final FieldText shipper = new FieldText(SHIPPER_FIELD_NUMBER, Terms.PARTY);
     final FieldText consignee = new FieldText(CONSIGNEE_FIELD_NUMBER, Terms.PARTY);
     final FieldText description = new FieldText(DESCRIPTION_FIELD_NUMBER, Terms.KEYWORD);
+    final FieldText[] texts = {shipper, consignee, description};
     ScanFields fields;
 
-    private final FieldText[] texts = {shipper, consignee, description};
     private final PhraseSearch phrases = new PhraseSearch();
     private final FuzzySearch fuzzyNames = new FuzzySearch();
     private int[] scores;

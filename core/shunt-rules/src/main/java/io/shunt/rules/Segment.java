@@ -71,6 +71,12 @@ final class Segment {
         IntList ordinals = scan.candidateOrdinals;
         ordinals.clear();
         tree.collectCandidates(scan, ordinals);
+        for (FieldText field : scan.texts) {
+            Lattice lattice = field.findLattice();
+            if (lattice != null) {
+                rules.collectLatticeMatches(lattice, field.kind, ordinals);
+            }
+        }
         ordinals.sortAndDeduplicate();
         return ordinals;
     }

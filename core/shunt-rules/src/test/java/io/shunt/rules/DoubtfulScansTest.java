@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveMatcher;
@@ -46,6 +47,7 @@ class DoubtfulScansTest {
             PARTY | Mörvik | M\uFFFD\uFFFDrvik
             PARTY | Nguyễn Tarvel | Nguy???n Tarvel
             PARTY | Łótek | ????tek
+            PARTY | Velma à Norte | Velma ? Norte
             PARTY | Mörvik | mã¶rvik
             PARTY | Mörvik | mãƒâ¶rvik
             PARTY | Mörvik | M&ATILDE;&PARA;RVIK
@@ -143,6 +145,7 @@ class DoubtfulScansTest {
             PARTY | Joint Stock Company 'Velmatek' | Norte Joint Stock Company
             PARTY | Joint Stock Company (Velmatek) | Norte Joint Stock Company
             PARTY | JSC Commercial Bank "Velmatek" | Norte Commercial Bank
+            PARTY | CZ | ??
             PARTY | CAF | Quorvane Precision Machinery Café
             HS_PREFIX | 07 | HS=8507
             HS_PREFIX | 30 | 8471 3010
@@ -234,7 +237,10 @@ class DoubtfulScansTest {
     }
 
     private static void assertAgreement(RuleField field, Stream<String> items, Stream<String> texts) {
-        List<Rule> rules = createRules(field, items);
+        assertAgreement(field, createRules(field, items), texts);
+    }
+
+    private static void assertAgreement(RuleField field, List<Rule> rules, Stream<String> texts) {
         RuleIndex index = RuleIndex.build(rules, List.of());
         var checker = new NaiveMatcher(rules);
         texts.forEach(text -> {
@@ -262,6 +268,77 @@ class DoubtfulScansTest {
                 assertThat(matches(RuleField.PARTY, name, text)).as(text).isTrue();
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"windows-1252", "windows-1250", "windows-1251", "ISO-8859-1", "IBM437", "IBM850", "x-MacRoman"})
+    void matchesALongTextWithAnyNumberOfAmbiguousLetters(String charsetName) {
+        for (String name : List.of("MÜLLERTEK GRÜNÖL ".repeat(9).strip(), "МОСКОВСКИЙ ОПЫТНЫЙ КОМБИНАТ ПОДЪЁМНИКОВ")) {
+            String misdecoded = new String(name.getBytes(UTF_8), Charset.forName(charsetName));
+            for (String text : List.of(misdecoded.toLowerCase(Locale.ROOT), misdecoded.toUpperCase(Locale.ROOT))) {
+                for (RuleField field : List.of(RuleField.PARTY, RuleField.KEYWORD)) {
+                    assertThat(matches(field, name, text)).as(text).isTrue();
+                    assertThat(matches(field, "Quorvane Metals", text)).as(text).isFalse();
+                }
+            }
+        }
+    }
+
+    @Test
+    void matchesAnyNumberOfLostLetters() {
+        assertThat(matches(RuleField.PARTY, "Łódź Müller Söhne Núñez", "??d? M?ller S?hne N??ez"))
+                .isTrue();
+        assertThat(matches(RuleField.KEYWORD, "Jagdgewehr Zubehör", "gr?n ".repeat(400) + "Jagdgewehr Zubeh?r"))
+                .isTrue();
+    }
+
+    /** Each damaged name has a lattice, because of its three lost letters. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TOKENS | Jürgen Müller-Söhne | M?ller-S?hne Jr., Dr. J?rgen | true
+            TOKENS | Jürgen Müller-Söhne | M?ller-S?hne J?rgen | false
+            TOKENS | Müller Söhne Zubehör und Industrieanlagen | M?ller S?hne Zubeh?r und Indust... | true
+            TOKENS | Müller Söhne Zubehör und Industrieanlagen | M?ller S?hne Zubeh?r und Importe | false
+            TOKENS | Müller Söhne Zubehör | M?ler S?hne Zubeh?r | false
+            WHOLE_NAME | Müller Söhne Zubehör AG | M?ller S?hne Zubeh?r GmbH | true
+            FUZZY | Müller Söhne Zubehör AG | M?ler S?hne Zubeh?r | true
+            FUZZY | Müller Söhne Zubehör AG | M?llre S?hne Zubeh?r | true
+            FUZZY | Müller Söhne Zubehör AG | M?ler S?he Zubeh?r | false
+            FUZZY | Jürgen Núñez | J?rgen Peter N??ez | true
+            """)
+    void matchesEachKindOfNameInALattice(NameMatch match, String item, String text, boolean isExpected) {
+        Conditions conditions = Conditions.builder().party(item).match(match).build();
+
+        assertAgreement(RuleField.PARTY, List.of(new Rule("1", Action.BLOCK, "", conditions)), Stream.of(text));
+        assertThat(ConditionsTest.matches(conditions, createScanWith(RuleField.PARTY, text)))
+                .isEqualTo(isExpected);
+    }
+
+    @Test
+    void agreesWithTheCheckerOnLattices() {
+        var random = new Random(4);
+        String pieces = "Müller|Söhne|Zubehör|МОСКОВ|象牙|벨마|ラ-|²|&|S.A.|OOO|Jr| | | | |, |-|Industrieanlagen ";
+        List<String> names = Stream.generate(() -> drawText(random, pieces, 9))
+                .filter(Phrases::hasToken)
+                .limit(60)
+                .toList();
+        List<Rule> rules = new ArrayList<>();
+        List<String> texts = new ArrayList<>();
+        for (String name : names) {
+            Conditions conditions = Conditions.builder()
+                    .party(name)
+                    .match(List.of(NameMatch.values()).get(random.nextInt(3)))
+                    .build();
+            rules.add(new Rule(Integer.toString(rules.size() + 1), Action.BLOCK, "", conditions));
+            String text = name + " " + drawText(random, pieces, 4);
+            String misdecoded = new String(text.getBytes(UTF_8), Charset.forName("windows-1252"));
+            texts.add(text.replaceAll("\\P{ASCII}", "?"));
+            texts.add(misdecoded.toLowerCase(Locale.ROOT));
+            texts.add(misdecoded.substring(0, random.nextInt(misdecoded.length())) + "...");
+        }
+        assertAgreement(RuleField.PARTY, rules, texts.stream());
+        assertAgreement(RuleField.KEYWORD, names.stream(), texts.stream());
     }
 
     @Test

@@ -52,9 +52,14 @@ record NaiveConditions(
                 && holds(unNumbers, number -> parsed.unNumbers().contains(number))
                 && holds(source.parcel(), scan.parcel()::equals)
                 && holds(source.missing(), field -> isMissing(parsed, field))
-                && holds(keywords, keyword -> parsed.description().stream().anyMatch(text -> text.contains(keyword)))
+                && holds(keywords, keyword -> hasKeyword(parsed, keyword))
                 && holds(parties, name -> hasParty(parsed.shipper(), name) || hasParty(parsed.consignee(), name))
                 && reachesMinScore(scores);
+    }
+
+    private static boolean hasKeyword(ParsedScan parsed, Text keyword) {
+        return parsed.description().stream().anyMatch(text -> text.contains(keyword))
+                || parsed.descriptionLattices().stream().anyMatch(lattice -> lattice.hasKeyword(keyword));
     }
 
     private boolean hasParty(ParsedParty field, PartyPattern name) {

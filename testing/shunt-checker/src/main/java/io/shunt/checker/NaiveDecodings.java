@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 /** Lists the decodings and guesses of a text, as docs/matching-specification.md defines them. */
 final class NaiveDecodings {
     private static final Pattern ENCODED = Pattern.compile("[&%<=?_\\\\\\P{ASCII}]");
-    private static final Pattern RUN = Pattern.compile("\\P{ASCII}+");
     private static final Pattern MARKS = Pattern.compile("[?\\x{FFFD}]+");
     private static final Pattern CUT_END =
             Pattern.compile("(?i)(?:&#?[0-9A-Z]{0,8}|(?:[%=\\\\][UX]?|_X[0-9A-F]?)[0-9A-F]{0,3})?[ .…]*\\z");
@@ -45,26 +44,43 @@ final class NaiveDecodings {
         if (!ENCODED.matcher(text).find()) {
             return Stream.of(text);
         }
-        String unescaped = NaiveEscapes.unescapeText(text);
-        List<String> lostBytes = List.of("\u0081", "\u008D", "\u008F", "\u0090", "\u009D");
-        List<String> lostLetters = List.of("a c e i l n o s u z ss".split(" "));
-        return Stream.of(
+        return Stream.concat(
                         listDecodings(text),
-                        CODE_PAGES.stream()
-                                .flatMap(page -> combine(repairText(page, unescaped, true), text.length())
-                                        .filter(repair -> !repair.equals(unescaped))
-                                        .flatMap(repair -> Stream.of(repair, repairFirst(page, repair, false)))),
-                        combine(replaceLost(unescaped, 1, lostBytes), text.length())
-                                .flatMap(guess -> listRepairs(CODE_PAGES.getFirst(), guess)),
-                        Stream.of(1, 2, 3, 4)
-                                .flatMap(width -> combine(replaceLost(unescaped, width, lostLetters), text.length())))
-                .flatMap(texts -> texts)
+                        listPatterns(text).filter(NaiveDecodings::isSmall).flatMap(NaiveDecodings::combine))
                 .distinct();
+    }
+
+    /** Returns the patterns that form a lattice. Each is the list of its positions' choices. */
+    static Stream<List<List<String>>> listLargePatterns(String text) {
+        return ENCODED.matcher(text).find() ? listPatterns(text).filter(pattern -> !isSmall(pattern)) : Stream.empty();
+    }
+
+    static String removeCutEnd(String field) {
+        return CUT_END.matcher(field).replaceFirst("");
+    }
+
+    private static Stream<List<List<String>>> listPatterns(String text) {
+        String unescaped = NaiveEscapes.unescapeText(text);
+        List<List<String>> original = splitPositions(unescaped);
+        Stream<List<List<String>>> repairs = Stream.of(original, replaceLost(unescaped, 1, List.of("\uFFFD")))
+                .distinct()
+                .flatMap(source -> CODE_PAGES.stream()
+                        .flatMap(page -> Stream.of(repairPattern(page, source, true))
+                                .filter(repair -> !repair.equals(source))
+                                .flatMap(repair -> Stream.of(repair, repairPattern(page, repair, false)))));
+        List<String> lostLetters = List.of("a c e i l n o s u z ss".split(" "));
+        return Stream.concat(repairs, Stream.of(1, 2, 3, 4).map(width -> replaceLost(unescaped, width, lostLetters)))
+                .filter(pattern -> !pattern.equals(original))
+                .distinct();
+    }
+
+    private static List<List<String>> splitPositions(String text) {
+        return text.codePoints().mapToObj(Character::toString).map(List::of).toList();
     }
 
     /** Returns the texts that only a truncated name is compared with. */
     static Stream<String> listCutTexts(String field) {
-        String rest = CUT_END.matcher(field).replaceFirst("");
+        String rest = removeCutEnd(field);
         return listDecodingsAndGuesses(rest).map(text -> {
             int[] codePoints = text.codePoints().toArray();
             int runStart = codePoints.length;
@@ -85,7 +101,7 @@ final class NaiveDecodings {
                 .getKey();
     }
 
-    /** Returns the choices for each piece of the text. */
+    /** Returns the choices for each position of the text. */
     private static List<List<String>> replaceLost(String text, int width, List<String> replacements) {
         List<List<String>> pieces = new ArrayList<>();
         int offset = 0;
@@ -93,26 +109,25 @@ final class NaiveDecodings {
             int end = offset + piece.length();
             boolean isLost = MARKS.matcher(piece).matches()
                     && (piece.contains("\uFFFD")
+                            || (piece.length() <= 2 && !piece.equals(text))
                             || (offset > 0 && Character.isLetter(text.codePointBefore(offset)))
                             || (end < text.length() && Character.isLetter(text.codePointAt(end))));
             pieces.addAll(
                     isLost && piece.length() % width == 0
                             ? Collections.nCopies(piece.length() / width, replacements)
-                            : List.of(List.of(piece)));
+                            : splitPositions(piece));
             offset = end;
         }
         return pieces;
     }
 
+    private static boolean isSmall(List<List<String>> pattern) {
+        return pattern.stream().mapToDouble(List::size).reduce(pattern.size(), (left, right) -> left * right) <= 8_192;
+    }
+
     /** The digits of a combination's number select the choices. */
-    private static Stream<String> combine(List<List<String>> pieces, int fieldLength) {
-        int count = 1;
-        for (List<String> choices : pieces) {
-            if (choices.size() > 1 && count * choices.size() * fieldLength > 8_192) {
-                break;
-            }
-            count *= choices.size();
-        }
+    private static Stream<String> combine(List<List<String>> pieces) {
+        int count = pieces.stream().mapToInt(List::size).reduce(1, Math::multiplyExact);
         return IntStream.range(0, count).mapToObj(number -> {
             var text = new StringBuilder();
             int rest = number;
@@ -131,37 +146,51 @@ final class NaiveDecodings {
     }
 
     private static String repairFirst(Map<Character, Byte> page, String text, boolean ignoresCase) {
-        return repairText(page, text, ignoresCase).stream().map(List::getFirst).collect(Collectors.joining());
+        return repairPattern(page, splitPositions(text), ignoresCase).stream()
+                .map(List::getFirst)
+                .collect(Collectors.joining());
     }
 
-    /** Returns the choices for each piece of the text. */
-    private static List<List<String>> repairText(Map<Character, Byte> page, String text, boolean ignoresCase) {
-        List<List<String>> pieces = new ArrayList<>();
-        int end = 0;
-        for (String piece : RUN.splitWithDelimiters(text, -1)) {
-            end += piece.length();
-            List<List<String>> letters = piece.length() > 1 && piece.charAt(0) >= 0x80
-                    ? repairRun(
-                            piece.chars()
-                                    .mapToObj(character -> listBytes(page, character, ignoresCase))
-                                    .toList(),
-                            end == text.length())
-                    : List.of();
-            pieces.addAll(letters.isEmpty() ? List.of(List.of(piece)) : letters);
-        }
-        return pieces;
-    }
-
-    private static List<Integer> listBytes(Map<Character, Byte> page, int character, boolean ignoresCase) {
-        List<Integer> bytes = new ArrayList<>();
-        page.forEach((original, value) -> {
-            if (original == character
-                    || (ignoresCase
-                            && (Character.toLowerCase(original) == character
-                                    || Character.toUpperCase(original) == character))) {
-                bytes.add(Byte.toUnsignedInt(value));
+    private static List<List<String>> repairPattern(
+            Map<Character, Byte> page, List<List<String>> pattern, boolean ignoresCase) {
+        List<List<String>> repaired = new ArrayList<>();
+        for (int start = 0, end = 1; start < pattern.size(); start = end++) {
+            while (end < pattern.size() && !isAscii(pattern.get(start)) && !isAscii(pattern.get(end))) {
+                end++;
             }
-        });
+            List<List<String>> run = pattern.subList(start, end);
+            List<List<String>> letters = run.size() > 1
+                    ? repairRun(
+                            run.stream()
+                                    .map(choices -> listBytes(page, choices, ignoresCase))
+                                    .toList(),
+                            end == pattern.size())
+                    : List.of();
+            repaired.addAll(letters.isEmpty() ? run : letters);
+        }
+        return repaired;
+    }
+
+    private static boolean isAscii(List<String> choices) {
+        return choices.getFirst().charAt(0) < 0x80;
+    }
+
+    private static List<Integer> listBytes(Map<Character, Byte> page, List<String> choices, boolean ignoresCase) {
+        List<Integer> bytes = new ArrayList<>();
+        // ISO 8859-1 defines the control characters, which are the undefined bytes of the other code pages.
+        boolean definesControls = page.containsKey('\u0080');
+        for (String choice : choices) {
+            int character = choice.codePointAt(0);
+            page.forEach((original, value) -> {
+                if (original == character
+                        || (ignoresCase
+                                && (Character.toLowerCase(original) == character
+                                        || Character.toUpperCase(original) == character
+                                        || (character == 0xFFFD && original < 0xA0 && !definesControls)))) {
+                    bytes.add(Byte.toUnsignedInt(value));
+                }
+            });
+        }
         return bytes.stream().sorted().toList();
     }
 

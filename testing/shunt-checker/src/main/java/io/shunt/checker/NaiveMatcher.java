@@ -95,6 +95,13 @@ public final class NaiveMatcher {
         addLongNameCandidates(parsed.shipper().truncatedReadings(), candidates);
         addLongNameCandidates(parsed.consignee().truncatedReadings(), candidates);
         addTextCandidates(byKeyword, parsed.description(), candidates);
+        if (!parsed.shipper().lattices().isEmpty()
+                || !parsed.consignee().lattices().isEmpty()) {
+            candidates.addAll(byParty.values());
+        }
+        if (!parsed.descriptionLattices().isEmpty()) {
+            candidates.addAll(byKeyword.values());
+        }
         parsed.unNumbers().forEach(number -> addCandidates(byUnNumber, number, candidates));
         for (String code : parsed.hsCodes()) {
             for (int length = 1; length <= Math.min(code.length(), maxKeyLength); length++) {

@@ -9,11 +9,13 @@ record ParsedScan(
         ParsedParty shipper,
         ParsedParty consignee,
         List<Text> description,
+        List<NaiveLattice> descriptionLattices,
         List<String> hsCodes,
         List<String> unNumbers,
         List<String> origins,
         List<String> destinations) {
     private static final CachingParser<Text> DESCRIPTIONS = new CachingParser<>(Text::parseField);
+    private static final CachingParser<NaiveLattice> LATTICES = new CachingParser<>(NaiveLattice::parseDescription);
     private static final CachingParser<String> HS_CODES = new CachingParser<>(NaiveCodes::parseHsCodes);
     private static final CachingParser<String> UN_NUMBERS = new CachingParser<>(NaiveCodes::parseUnNumbers);
     private static final CachingParser<String> COUNTRIES = new CachingParser<>(NaiveCodes::parseCountries);
@@ -24,6 +26,7 @@ record ParsedScan(
                 ParsedParty.parse(scan.shipper()),
                 ParsedParty.parse(scan.consignee()),
                 DESCRIPTIONS.parseField(scan.description()),
+                LATTICES.parseField(scan.description()),
                 HS_CODES.parseField(scan.hsCode()),
                 UN_NUMBERS.parseField(scan.unNumber()),
                 COUNTRIES.parseField(scan.origin()),

@@ -13,6 +13,10 @@ record PartyPattern(Text name, Scope scope) {
     }
 
     boolean matches(ParsedParty field) {
+        return matchesReading(field) || field.lattices().stream().anyMatch(lattice -> lattice.hasParty(this));
+    }
+
+    private boolean matchesReading(ParsedParty field) {
         return switch (scope) {
             case TOKENS ->
                 field.readings().stream().anyMatch(text -> text.contains(name) || text.containsInverted(name));

@@ -36,7 +36,7 @@ final class Reading {
     private static final UnicodeSet COMMAS = new UnicodeSet("[,\\u055D\\u060C\\u07F8\\u1363\\u1802\\u3001]").freeze();
     private static final UnicodeSet DELIMITERS = new UnicodeSet("[[:P:]-[.\\&]]").freeze();
     static final UnicodeSet DASHES = new UnicodeSet("[:Dash:]").freeze();
-    private static final UnicodeSet CASELESS_LETTERS = new UnicodeSet("[[:Lo:]-[:sc=Latin:]]").freeze();
+    static final UnicodeSet CASELESS_LETTERS = new UnicodeSet("[[:Lo:]-[:sc=Latin:]]").freeze();
     private static final UnicodeSet KANA = new UnicodeSet("[[:Lo:]&[[:sc=Hiragana:][:sc=Katakana:]]]").freeze();
     // The tests for a character outside ASCII change no match, and spare most text the alternatives.
     private static final Pattern KOREAN_FORM_EDGE = Pattern.compile(

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 record Text(
         String characters, BitSet boundaries, BitSet hardGaps, BitSet separators, BitSet commas, BitSet ampersands) {
-    private static final Pattern SUPERSCRIPT_DIGIT = Pattern.compile("[⁰¹²³⁴⁵⁶⁷⁸⁹]");
+    static final Pattern SUPERSCRIPT_DIGIT = Pattern.compile("[⁰¹²³⁴⁵⁶⁷⁸⁹]");
     private static final UnicodeSet KANA = new UnicodeSet("[[:Hiragana:][:Katakana:]]").freeze();
     private static final UnicodeSet SOUND_MARKS = new UnicodeSet("[[:M:]ﾞﾟ]").freeze();
 
