@@ -58,8 +58,7 @@ Seals from three replicas to five and back, with a replica killed or paused at e
 
 The checker took the predecessor of a version to be the next lower number, and reported 56 right recalls as wrong.
 
-Still open: a survey's replies and its seed each carry the whole topology to or from every node, which is quadratic in bytes. If only silent nodes have an unacknowledged change of a group, a recovery still loses it,
-and that group refuses sweeps. Nodes would have to act only on topologies that most witnesses have recorded.
+Still open: a survey's replies and its seed each carry the whole topology to or from every node, which is quadratic in bytes. A recovery could also [lose a change of a group](../bugs/lost-group-change.md).
 
 ## Measured
 

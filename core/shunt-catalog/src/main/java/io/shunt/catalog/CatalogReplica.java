@@ -11,6 +11,7 @@ import io.shunt.catalog.distribution.WorkerRelay;
 import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.pin.Positions;
+import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.recovery.CatalogRecovery;
 import io.shunt.catalog.recovery.LostStateDetector;
 import io.shunt.catalog.witness.WitnessBarrier;
@@ -54,6 +55,7 @@ public final class CatalogReplica implements Component {
     private final Activator activator;
     private final WorkerRelay workerRelay;
     private final MatcherUpgrade matcherUpgrade;
+    private final PlannedChanges plannedChanges;
     private final SlowLeaderDetector slowLeaderDetector;
     private final CatalogRecovery recovery;
 
@@ -124,6 +126,7 @@ public final class CatalogReplica implements Component {
         versionServer = new VersionServer(replica, activator::getStagedChange);
         workerRelay = new WorkerRelay(replica);
         matcherUpgrade = new MatcherUpgrade(replica);
+        plannedChanges = new PlannedChanges(replica);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
         subscribers = new Subscribers(context.loop(), this::announce);
         exchange = new TopologyExchange(context.loop());
@@ -255,11 +258,15 @@ public final class CatalogReplica implements Component {
                 .orElse("waiting for a majority of catalog replicas to confirm this replica's state");
     }
 
-    /** Returns whether this replica leads, with a state that its peers have confirmed and a topology that most witnesses have recorded. */
+    /**
+     * Returns whether this replica leads, with a state that its peers have confirmed, and a topology that most witnesses have
+     * recorded and that has no planned change.
+     */
     public boolean canPropose() {
+        ClusterState topology = replica.getState().topology();
         return replica.canPropose()
-                && replica.barrier()
-                        .hasRecordedEpoch(replica.getState().topology().getEpoch());
+                && replica.barrier().hasRecordedEpoch(topology.getEpoch())
+                && topology.getPlannedGroupsCount() == 0;
     }
 
     /** Starts a new generation from this replica's log, or refuses. */
@@ -348,6 +355,7 @@ public final class CatalogReplica implements Component {
         }
         matcherUpgrade.update();
         replica.barrier().recordState(replica.canPropose());
+        plannedChanges.update();
         activator.update();
         slowLeaderDetector.update();
         requestServer.update();

@@ -12,6 +12,7 @@ import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.history.VersionDeltaBuilder;
+import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.Topology;
@@ -204,7 +205,8 @@ final class RequestEvaluator {
                             .checkUnchangedSince(
                                     request.getBaseEpoch(), TopologyChanges.formatMemberSubject(member.getId())));
         }
-        ClusterState topology = TopologyChanges.apply(state.topology(), request.getHeader());
+        ClusterState topology = PlannedChanges.deferChanges(
+                state.topology(), TopologyChanges.apply(state.topology(), request.getHeader()));
         topology = RemovedCoordinators.recordRemoval(
                 state.topology(), topology, request.getHeader(), clock.wallTimeMillis());
         topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());

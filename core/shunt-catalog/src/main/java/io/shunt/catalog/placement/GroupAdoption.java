@@ -98,7 +98,7 @@ public final class GroupAdoption implements Component {
         log.append(
                 CatalogState.createCommand()
                         .setBaseState(CatalogState.identifyTopology(topology.getState()))
-                        .setTopology(next)
+                        .setTopology(PlannedChanges.deferChanges(topology.getState(), next.build()))
                         .build()
                         .toByteString(),
                 _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));

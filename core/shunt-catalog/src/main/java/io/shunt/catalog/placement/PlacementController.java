@@ -165,7 +165,7 @@ public final class PlacementController implements Component {
         log.append(
                 CatalogState.createCommand()
                         .setBaseState(CatalogState.identifyTopology(base))
-                        .setTopology(next)
+                        .setTopology(PlannedChanges.deferChanges(base, next))
                         .build()
                         .toByteString(),
                 _ -> isUpdating = false);

@@ -84,7 +84,10 @@ final class PlacementPlanner {
         if (mayEndRebalance && changedGroupIds.isEmpty() && groups.stream().allMatch(policy::isStable)) {
             next.setRebalancing(false);
         }
-        PlacementChanges.removeDecommissionedNode(next);
+        // A change starts only in a later epoch, and its group relies on the earlier members until then.
+        if (changedGroupIds.isEmpty()) {
+            PlacementChanges.removeDecommissionedNode(next);
+        }
         return Optional.of(next.build()).filter(planned -> !planned.equals(unchanged));
     }
 

@@ -3,6 +3,7 @@ package io.shunt.catalog.recovery;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.TopologyChanges;
+import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogGeneration;
@@ -82,7 +83,8 @@ final class RecoveredState {
         // Running nodes keep the versions of their catalog id, so another history needs another id.
         boolean continuesCatalog =
                 newest.getEpoch() > 0 && committed.topology().getCatalogId() == newest.getCatalogId();
-        ClusterState.Builder topology = selectTopology(newToken != null)
+        // Silent nodes may have confirmed scans under a change whose start is lost.
+        ClusterState.Builder topology = PlannedChanges.startChanges(selectTopology(newToken != null))
                 .setGeneration(generation)
                 .setCatalogId(continuesCatalog ? newest.getCatalogId() : generation.getId());
         Lineages.continueLineage(
