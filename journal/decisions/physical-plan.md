@@ -27,6 +27,11 @@ The demand counts rules for each scorer, so that a delta can update it. A rebase
 **Failures before the demand is known** are dropped, and the row is joined without that score. Banning `score_first` after any failure was rejected: one broken worker would then fix the order for a cluster whose rows all need the scorer.
 The ban follows only a failure on a row that turns out not to need it. Faults, pauses and suspicions are now kept for each scorer, or a broken `on_demand` scorer would have taken its worker from all rows.
 
+**Recalls choose the scores that a join sees.** A preview, and a recall whose workers have dropped its version, join under one version and report another. A delta translates the
+changed rules, but an unchanged shadow rule had seen the scores that the joined version needed, so `shadow_rule_ids` could be wrong, and a scorer could fail a row that did not need it.
+Sending each shadow rule's scorer with the match would have repaired only the removals. A recall's first join now sees no `on_demand` score, and reports the demand. The coordinator translates that,
+and rows that need a score are joined again with exactly the result's scores. A recall thereby loses `score_first`, which costs a second join for the rows that need a score.
+
 **Task moves** keep their tuned rules. `TimeRule` already compared the time so far with the usual latency at a price, and now reports both. A lost or refused task has no alternative of staying.
 
 ## What failed
@@ -68,8 +73,6 @@ which is 89.8%, 93.3% and 96.1%. Up to 3% of the misses were timeouts, and the r
 
 ## What remains
 
-- In a preview, or a recall whose joins moved to a newer version, `shadow_rule_ids` can be wrong for an unchanged shadow rule on an `on_demand` score whose need differs between those versions.
-  Such a recall can also fail on a scorer that only the newer version needs.
 - Random-fault seeds 5004075 and 8029 each missed a lookback sweep after their faults on one intermediate commit, waiting for a lone intake node, and passed on later ones without a fix. The cause is not established.
 - The cost of a byte, 5 ns, is an assumption. A worker reports one speed for all scorers.
 - A cached verdict whose demand changes loses its `on_demand` scores, and computes again those that it still needs.

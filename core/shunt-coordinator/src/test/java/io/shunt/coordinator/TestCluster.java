@@ -17,6 +17,7 @@ import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.codec.EncodedScan;
@@ -48,8 +49,10 @@ import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.RuleForm;
+import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.ScreenQuery;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;
@@ -72,6 +75,7 @@ import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.TimerProcessor;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.worker.FilteredScanSource;
+import io.shunt.worker.SliceReader;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.ThrottledProcessor;
 import io.shunt.worker.Worker;
@@ -154,6 +158,9 @@ final class TestCluster {
     /** Every delta also has these forms. */
     final List<RuleForm> furtherForms = new ArrayList<>();
 
+    /** No delta has these rules, which every version must have. */
+    List<Rule> constantRules = List.of();
+
     long deltaDelayNanos = 1_000_000;
     String deltaHashPrefix = "hash-";
     String deltaOriginHashPrefix = "hash-";
@@ -168,7 +175,7 @@ final class TestCluster {
     private long nextRequestId = 1;
 
     /** A worker with its replica's rows and its rule versions. Version {@code v} blocks parcels of at least v kg. */
-    static final class TestWorker implements ScanSource, RuleVersions {
+    static final class TestWorker implements ScanSource, SliceSource, RuleVersions {
         final List<EncodedScan> storedScans = new ArrayList<>();
         final TreeSet<Long> versions = new TreeSet<>(List.of(1L));
         final Map<Long, Scorer> scorerByDigest = new HashMap<>();
@@ -219,6 +226,31 @@ final class TestCluster {
             } else {
                 node.getLoop().schedule(readDelayNanos, () -> onPage.accept(page.build()));
             }
+        }
+
+        @Override
+        public void readPage(ScanSlice slice, RowVisitor visitor, Consumer<ScanPage> onPage) {
+            read(slice.getRange(), page -> {
+                page.getRowsList().stream()
+                        .filter(row -> (row.getKeyLow() & slice.getPartitionMask()) == slice.getPartitionIndex())
+                        .forEach(row -> visitor.visitRow(
+                                row.getKeyHigh(),
+                                row.getKeyLow(),
+                                row.getPayload().toByteArray(),
+                                0,
+                                row.getPayload().size()));
+                onPage.accept(page.toBuilder().clearRows().build());
+            });
+        }
+
+        @Override
+        public ScanDigest findDigest(ScanSlice slice) {
+            return null;
+        }
+
+        @Override
+        public List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount) {
+            return List.of(slice);
         }
 
         @Override
@@ -418,8 +450,13 @@ final class TestCluster {
                 .setContentHash(ByteString.copyFromUtf8(deltaHashPrefix + range.getToVersion()))
                 .addAllForms(furtherForms)
                 .setRuleCount(ruleCount);
-        for (long version = range.getFromVersion(); version <= range.getToVersion(); version++) {
+        // Any proposal stands for the rules of the next version.
+        long lastVersion = range.getToVersion() + (request.getPayload().isEmpty() ? 0 : 1);
+        for (long version = range.getFromVersion(); version <= lastVersion; version++) {
             for (Rule rule : workers.get("rule-0").listRules(version)) {
+                if (constantRules.contains(rule)) {
+                    continue;
+                }
                 delta.addForms(RuleForm.newBuilder()
                         .setRule(RuleCodec.encode(rule).toByteString())
                         .setFirstVersion(version)
@@ -512,6 +549,9 @@ final class TestCluster {
                                 worker.node.getLoop().random())
                         : null,
                 intake ? null : worker);
+        EventLoop loop = worker.node.getLoop();
+        worker.component.setSliceReader(
+                new SliceReader(loop, worker, new SimulatedBackgroundExecutor(loop, () -> 0), cores, () -> 0));
         worker.node.start(topology, worker.component);
     }
 

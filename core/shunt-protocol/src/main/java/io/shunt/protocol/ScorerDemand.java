@@ -30,12 +30,6 @@ public record ScorerDemand(ScorerSet scorers, List<Integer> ruleCounts) {
      * then matches alike, whether or not a plan has computed that score.
      */
     public int[] maskScores(int[] scores, ScorerSet onDemandScorers) {
-        ScorerSet unneededScorers = onDemandScorers.minus(scorers);
-        if (unneededScorers.isEmpty()) {
-            return scores;
-        }
-        int[] maskedScores = scores.clone();
-        unneededScorers.indexes().forEach(index -> maskedScores[index] = Integer.MIN_VALUE);
-        return maskedScores;
+        return onDemandScorers.minus(scorers).maskScores(scores);
     }
 }

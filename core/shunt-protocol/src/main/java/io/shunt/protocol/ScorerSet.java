@@ -97,4 +97,14 @@ public record ScorerSet(List<Integer> indexes) {
     public List<String> selectNames(List<String> allNames) {
         return indexes.stream().map(allNames::get).toList();
     }
+
+    /** Returns {@code scores}, which are by scorer index, with the lowest value for each of these scorers. */
+    public int[] maskScores(int[] scores) {
+        if (isEmpty()) {
+            return scores;
+        }
+        int[] maskedScores = scores.clone();
+        indexes.forEach(index -> maskedScores[index] = Integer.MIN_VALUE);
+        return maskedScores;
+    }
 }

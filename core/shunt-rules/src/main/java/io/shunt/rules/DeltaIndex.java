@@ -216,16 +216,6 @@ public final class DeltaIndex {
         return matchingForms;
     }
 
-    /** Like {@link #findForms(ScanFields, int[])}, but shadow forms see {@code shadowScores}, which {@link ScorerDemand#maskScores} returned. */
-    public List<Form> findForms(ScanFields scan, int[] scores, int[] shadowScores) {
-        List<Form> matchingForms = findForms(scan, scores);
-        if (!Arrays.equals(scores, shadowScores)) {
-            matchingForms.removeIf(Form::isShadow);
-            findForms(scan, shadowScores).stream().filter(Form::isShadow).forEach(matchingForms::add);
-        }
-        return matchingForms;
-    }
-
     /**
      * Returns the match under {@code toVersion} of a scan that has {@code match} under {@code fromVersion}, which may be that
      * same object. It returns null if the scan needs other {@code on_demand} scores there, and so must be joined again.
@@ -241,9 +231,26 @@ public final class DeltaIndex {
         if (!demand.scorers().equals(match.demand().scorers())) {
             return null;
         }
-        List<Form> matchingForms = findForms(scan, demand.maskScores(scores, onDemandScorers));
-        return (matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion))
+        return translateMatch(match, scan, demand.maskScores(scores, onDemandScorers), fromVersion, toVersion)
                 .withDemand(demand);
+    }
+
+    /** Like {@link #rebaseMatch}, for a {@code match} of {@code maskedScores}, which the rules of both versions see whatever their demand. */
+    public CountedMatch rebaseMaskedMatch(
+            CountedMatch match,
+            ScanFields scan,
+            int[] maskedScores,
+            ScorerSet onDemandScorers,
+            long fromVersion,
+            long toVersion) {
+        return translateMatch(match, scan, maskedScores, fromVersion, toVersion)
+                .withDemand(translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion));
+    }
+
+    private CountedMatch translateMatch(
+            CountedMatch match, ScanFields scan, int[] scores, long fromVersion, long toVersion) {
+        List<Form> matchingForms = findForms(scan, scores);
+        return matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion);
     }
 
     /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */

@@ -30,6 +30,9 @@ final class ActiveTask {
     /** The scorers whose scores are shipped, or computed by this task. */
     final ScorerSet knownScorers;
 
+    /** The {@code on_demand} scores that the rules see in every row, or null if they see those that the row needs. */
+    final @Nullable ScorerSet visibleScorers;
+
     final TaskOutput.Builder output = TaskOutput.newBuilder();
     /** The number of the scorers of the digest, if the task joins. */
     private final int scorerCount;
@@ -62,6 +65,7 @@ final class ActiveTask {
         onDemandScorers = new ScorerSet(request.getOnDemandScorerIndexesList());
         knownScorers = new ScorerSet(request.getShippedScorerIndexesList())
                 .plus(new ScorerSet(request.getScorerIndexesList()));
+        visibleScorers = request.getHasVisibleScorers() ? new ScorerSet(request.getVisibleScorerIndexesList()) : null;
         scorerCount = knownScorers.plus(onDemandScorers).size();
     }
 

@@ -7,6 +7,7 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
@@ -91,11 +92,12 @@ final class JoinSlice implements Runnable {
         ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
         RowMatcher matcher = requireNonNull(task.matcher);
         ScorerDemand demand = matcher.findDemand(scan, task.onDemandScorers);
+        ScorerSet visibleScorers = task.visibleScorers == null ? demand.scorers() : task.visibleScorers;
         // A row that lacks a score returns only its demand, and is joined again with that score.
-        RuleMatcher.Match match = task.knownScorers.containsAll(demand.scorers())
+        RuleMatcher.Match match = task.knownScorers.containsAll(visibleScorers)
                 ? matcher.tryMatch(
                         scan,
-                        demand.maskScores(scores, task.onDemandScorers),
+                        task.onDemandScorers.minus(visibleScorers).maskScores(scores),
                         task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT)
                 : RuleMatcher.Match.CLEAR;
         if (match == null) {

@@ -83,6 +83,9 @@ public final class Optimizer {
     }
 
     private @Nullable ScorerSet findForcedScorers(Plan plan, PlanShape shape) {
+        if (plan.defersOnDemandScorers()) {
+            return ScorerSet.NONE;
+        }
         ScorerSet onDemandScorers = plan.getSnapshot().onDemandScorers();
         return order.findForcedScorers(
                 onDemandScorers, shape.scorersBeforeJoin().intersect(onDemandScorers));

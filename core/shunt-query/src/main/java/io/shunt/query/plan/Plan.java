@@ -46,6 +46,14 @@ public final class Plan {
         return getLeaf() instanceof PlanNode.QuorumScan && !(operators.get(1) instanceof PlanNode.DeltaFilter);
     }
 
+    /**
+     * Returns whether rows are first joined without any {@code on_demand} score. A recall knows which of those its result needs only
+     * after its last join.
+     */
+    public boolean defersOnDemandScorers() {
+        return !snapshot.onDemandScorers().isEmpty() && operators.get(1) instanceof PlanNode.DeltaFilter;
+    }
+
     /** Returns the fragment that runs {@code scorers} on shipped rows, and then the join if {@code joins}. */
     public Fragment createFragment(ScorerSet scorers, boolean joins) {
         List<PlanNode> selected = new ArrayList<>(scorers.size() + 1);

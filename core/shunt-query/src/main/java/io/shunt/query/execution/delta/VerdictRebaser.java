@@ -216,14 +216,7 @@ public final class VerdictRebaser {
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
                     DeltaIndex.CountedMatch previous = row.getCountedMatch();
-                    DeltaIndex.CountedMatch match = delta.index()
-                            .rebaseMatch(
-                                    previous,
-                                    scan,
-                                    row.scores,
-                                    target.onDemandScorers(),
-                                    cohort.version,
-                                    target.ruleVersion());
+                    DeltaIndex.CountedMatch match = rebaseMatch(delta.index(), row, previous, scan, cohort.version);
                     if (!previous.equals(match)) {
                         changes.add(new Change(
                                 row, match == null ? null : PackedRuleIds.packIfLarge(match), cohort, position - 1));
@@ -243,11 +236,22 @@ public final class VerdictRebaser {
             return changes;
         }
 
+        private DeltaIndex.@Nullable CountedMatch rebaseMatch(
+                DeltaIndex index, Row row, DeltaIndex.CountedMatch match, ScanFields scan, long fromVersion) {
+            ScorerSet onDemandScorers = target.onDemandScorers();
+            if (row.visibleScorers == null) {
+                return index.rebaseMatch(match, scan, row.scores, onDemandScorers, fromVersion, target.ruleVersion());
+            }
+            int[] maskedScores = onDemandScorers.minus(row.visibleScorers).maskScores(row.scores);
+            return index.rebaseMaskedMatch(
+                    match, scan, maskedScores, onDemandScorers, fromVersion, target.ruleVersion());
+        }
+
         private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
             for (Change change : changes) {
                 if (change.match() == null) {
                     change.cohort().rowIndexes[change.position()] = RELEASED_INDEX;
-                    pipeline.getVersionSwitch().rejoinRow(change.row().index, ScorerSet.NONE, deltas.nanoTime());
+                    pipeline.getVersionSwitch().rejoinRow(change.row().index, deltas.nanoTime());
                 } else {
                     pipeline.getCommitter().setMatch(change.row(), change.match());
                     pipeline.getLedger().saveVerdict(change.row());

@@ -2,6 +2,7 @@ package io.shunt.query.execution.pipeline;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.query.execution.task.WorkerTask;
 import io.shunt.query.execution.trace.PlanHistory;
@@ -9,6 +10,7 @@ import io.shunt.query.plan.Snapshot;
 import io.shunt.query.replan.Revision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One query's rows in one task. */
@@ -24,6 +26,10 @@ public final class Attempt {
 
     final ArrayList<Row> rows = new ArrayList<>(4);
     public final PlanHistory.Entry history;
+
+    /** The {@link Row#visibleScorers} of its rows when it took them. */
+    @Nullable
+    ScorerSet visibleScorers;
 
     private int firstOpenIndex;
 
@@ -44,7 +50,13 @@ public final class Attempt {
         if (!task.getFragment().hasJoin()) {
             return !row.knownScorers.containsAll(outputScorers);
         }
-        return row.isOwnedBy(this) || row.demand == null || outputScorers.containsAll(row.demand.scorers());
+        return row.isOwnedBy(this) || row.demand == null || givesVerdict(row, row.demand);
+    }
+
+    /** Returns whether its join of {@code row}, which has {@code demand}, sees the scores that the row's verdict must be of. */
+    boolean givesVerdict(Row row, ScorerDemand demand) {
+        return Objects.equals(visibleScorers, row.visibleScorers)
+                && outputScorers.containsAll(visibleScorers == null ? demand.scorers() : visibleScorers);
     }
 
     void takeRow(Row row, double workNanos) {

@@ -18,6 +18,7 @@ import io.shunt.query.plan.Snapshot;
 import io.shunt.query.replan.Revision;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rows of one or more queries, shipped to one worker for the same stages. */
 public final class BatchTask extends WorkerTask {
@@ -29,6 +30,7 @@ public final class BatchTask extends WorkerTask {
 
     private final Snapshot snapshot;
     private final ScorerSet knownScorers;
+    private final @Nullable ScorerSet visibleScorers;
     private final long dueNanos;
     private final long urgencyNanos;
     private final List<Attempt> attempts = new ArrayList<>();
@@ -42,6 +44,7 @@ public final class BatchTask extends WorkerTask {
         super(tracker, fragment, head.pipeline.getLane(), node, nowNanos);
         snapshot = head.pipeline.getPlan().getSnapshot();
         knownScorers = head.knownScorers;
+        visibleScorers = head.visibleScorers;
         dueNanos = head.pipeline.getTiming().getDueNanos(nowNanos);
         urgencyNanos = head.pipeline.getTiming().getUrgencyNanos(nowNanos);
     }
@@ -65,6 +68,7 @@ public final class BatchTask extends WorkerTask {
             }
             if (attempt == null) {
                 attempt = stage.pipeline.startAttempt(this, knownScorers, row.attempt);
+                attempt.visibleScorers = visibleScorers;
                 attempts.add(attempt);
                 stage.recordDispatch(sentNanos);
             }
@@ -90,6 +94,9 @@ public final class BatchTask extends WorkerTask {
         task.addAllShippedScorerIndexes(shippedScorers.indexes());
         if (getFragment().hasJoin()) {
             task.addAllOnDemandScorerIndexes(snapshot.onDemandScorers().indexes());
+            if (visibleScorers != null) {
+                task.setHasVisibleScorers(true).addAllVisibleScorerIndexes(visibleScorers.indexes());
+            }
         }
         long deadlineNanos = 0;
         for (Attempt attempt : attempts) {

@@ -82,6 +82,9 @@ final class PipelineReuse implements ReusingPipeline<Row> {
                 scores,
                 pipeline.getPlan().getAlwaysScorers().plus(match.demand().scorers()),
                 row);
+        if (row.visibleScorers != null) {
+            row.visibleScorers = match.demand().scorers();
+        }
         pipeline.getCommitter().finishRow(row, match, getSnapshot().ruleVersion());
     }
 

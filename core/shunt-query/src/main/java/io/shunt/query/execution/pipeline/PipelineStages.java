@@ -3,6 +3,7 @@ package io.shunt.query.execution.pipeline;
 import io.shunt.protocol.ScorerSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The stages at which the rows of one {@link RowPipeline} wait. A row's stage follows from its scores and the current plan. */
 final class PipelineStages {
@@ -29,7 +30,9 @@ final class PipelineStages {
         ScorerSet pendingScorers = listPendingScorers(row);
         for (int index = 0; index < stages.size(); index++) {
             StageExecution stage = stages.get(index);
-            if (stage.knownScorers.equals(row.knownScorers) && stage.pendingScorers.equals(pendingScorers)) {
+            if (stage.knownScorers.equals(row.knownScorers)
+                    && Objects.equals(stage.visibleScorers, row.visibleScorers)
+                    && stage.pendingScorers.equals(pendingScorers)) {
                 return stage;
             }
         }
@@ -38,6 +41,7 @@ final class PipelineStages {
                 stages.size(),
                 row.knownScorers,
                 pendingScorers,
+                row.visibleScorers,
                 scheduler.getQueue(pendingScorers),
                 scheduler.getCostModel()));
         return stages.getLast();

@@ -58,7 +58,7 @@ public final class ResultCommitter {
         boolean isJoined = results.isJoined(rowIndex) && (row.isOwnedBy(attempt) || isCurrent(attempt));
         ScorerDemand demand = isJoined ? results.getDemand(rowIndex) : ScorerDemand.NONE;
         boolean hasVerdict = isJoined
-                && attempt.outputScorers.containsAll(demand.scorers())
+                && attempt.givesVerdict(row, demand)
                 && row.knownScorers.plus(scorers).containsAll(row.comparedScorers);
         boolean hasNewScores = !row.knownScorers.containsAll(scorers);
         for (int position = 0; position < scorers.size(); position++) {
@@ -97,7 +97,10 @@ public final class ResultCommitter {
     }
 
     private void commitVerdict(Attempt attempt, Row row, DeltaIndex.CountedMatch match) {
-        pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
+        if (row.visibleScorers == null
+                || row.visibleScorers.equals(match.demand().scorers())) {
+            pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
+        }
         finishRow(row, match, attempt.snapshot.ruleVersion());
         scheduler.getAdmission().recordFinishedRow();
         attempt.history.commitRow(row);

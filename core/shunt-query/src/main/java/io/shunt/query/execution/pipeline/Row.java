@@ -46,7 +46,12 @@ public final class Row {
     /** What the last join found. It is null before the first, and after a change of the rule version until the next. */
     @Nullable
     ScorerDemand demand;
-    /** The {@code on_demand} scorers that a recall needs for the row's verdicts under other versions. */
+    /**
+     * The {@code on_demand} scores that the row's join sees, or null if those follow from {@link #demand}. A recall sets it, because
+     * its result can have another rule version than its joins.
+     */
+    public @Nullable ScorerSet visibleScorers;
+    /** The {@code on_demand} scorers that a recall needs for all of the row's verdicts. It includes {@link #visibleScorers}. */
     ScorerSet comparedScorers = ScorerSet.NONE;
     /** The scorers that have failed on the row, or may. They run on it again only if it needs them. */
     ScorerSet failedScorers = ScorerSet.NONE;
@@ -111,7 +116,7 @@ public final class Row {
     /** Returns the scorers without which the row has no result, as far as that is known. Only their failures can fail it. */
     ScorerSet listRequiredScorers(Plan plan) {
         ScorerSet scorers = plan.getAlwaysScorers().plus(comparedScorers);
-        return demand == null ? scorers : scorers.plus(demand.scorers());
+        return demand == null || visibleScorers != null ? scorers : scorers.plus(demand.scorers());
     }
 
     boolean isFinished() {

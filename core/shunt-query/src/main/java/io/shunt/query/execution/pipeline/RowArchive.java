@@ -53,14 +53,19 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
     private int size;
 
     /** The fields of an archived row that refer to objects. Its match is compared by identity, because {@link MatchPool} shares equal ones. */
-    private record ArchivedResult(RuleMatcher.Match match, ScorerDemand demand, ScorerSet knownScorers) {
+    private record ArchivedResult(
+            RuleMatcher.Match match,
+            ScorerDemand demand,
+            ScorerSet knownScorers,
+            @Nullable ScorerSet visibleScorers) {
         @Override
         @SuppressWarnings("ReferenceEquality") // A match can have millions of rule ids.
         public boolean equals(@Nullable Object object) {
             return object instanceof ArchivedResult other
                     && match == other.match
                     && demand.equals(other.demand)
-                    && knownScorers.equals(other.knownScorers);
+                    && knownScorers.equals(other.knownScorers)
+                    && Objects.equals(visibleScorers, other.visibleScorers);
         }
 
         @Override
@@ -114,7 +119,8 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
                     allocateRecord(HEADER_BYTES + Integer.BYTES * row.scores.length + row.payload.size());
         }
         writeRecord(row, block.addresses[slot]);
-        var result = new ArchivedResult(requireNonNull(row.match), requireNonNull(row.demand), row.knownScorers);
+        var result = new ArchivedResult(
+                requireNonNull(row.match), requireNonNull(row.demand), row.knownScorers, row.visibleScorers);
         // A rebase must be able to free a large match.
         block.entries[slot] = result.match().ruleIds() instanceof PackedRuleIds
                 ? result
@@ -199,6 +205,7 @@ public final class RowArchive extends AbstractList<Row> implements RandomAccess 
         row.index = index;
         row.state = Row.State.JOINED;
         row.knownScorers = result.knownScorers();
+        row.visibleScorers = result.visibleScorers();
         row.demand = result.demand();
         row.match = result.match();
         row.blockingRuleCount = blockingRuleCount;

@@ -190,7 +190,11 @@ public final class RowLedger {
                 index < rows.size();
                 index = archivedIndexes.nextClearBit(index + 1)) {
             Row row = rows.get(index);
-            row.demand = row.state == Row.State.JOINED ? row.demand : null;
+            if (row.state != Row.State.JOINED) {
+                row.demand = null;
+                row.comparedScorers = ScorerSet.NONE;
+                row.visibleScorers = row.visibleScorers == null ? null : ScorerSet.NONE;
+            }
         }
         requeueWaitingRows(nowNanos);
     }

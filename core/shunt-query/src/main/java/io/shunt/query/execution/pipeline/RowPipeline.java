@@ -104,6 +104,10 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.rebaser = new VerdictRebaser(this, deltas);
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
         this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane());
+        if (logicalPlan.defersOnDemandScorers()) {
+            // Its verdicts may be of other scores than another query's would be, so no query can wait for them.
+            reuse.releaseClaims();
+        }
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
                 || request.message().getSweep().getListFailedRows();
         this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
@@ -155,6 +159,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
                 payload,
                 parser.locateFields(payload),
                 getPlan().getSnapshot().scorerNames().size());
+        row.visibleScorers = getPlan().defersOnDemandScorers() ? ScorerSet.NONE : null;
         ledger.addRow(row);
         reuse.addRow(row);
         return row;

@@ -5,6 +5,8 @@ import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one query that have the same scores, and wait for the same scorers and then a join. It is in its {@link RowQueue} while it has any. */
 final class StageExecution {
@@ -14,6 +16,8 @@ final class StageExecution {
 
     final ScorerSet knownScorers;
     final ScorerSet pendingScorers;
+    /** See {@link Row#visibleScorers}. */
+    final @Nullable ScorerSet visibleScorers;
 
     private final RowQueue queue;
     private final CostModel model;
@@ -26,12 +30,14 @@ final class StageExecution {
             int index,
             ScorerSet knownScorers,
             ScorerSet pendingScorers,
+            @Nullable ScorerSet visibleScorers,
             RowQueue queue,
             CostModel model) {
         this.pipeline = pipeline;
         this.index = index;
         this.knownScorers = knownScorers;
         this.pendingScorers = pendingScorers;
+        this.visibleScorers = visibleScorers;
         this.queue = queue;
         this.model = model;
     }
@@ -117,6 +123,7 @@ final class StageExecution {
     boolean canShareTaskWith(StageExecution other) {
         return knownScorers.equals(other.knownScorers)
                 && pendingScorers.equals(other.pendingScorers)
+                && Objects.equals(visibleScorers, other.visibleScorers)
                 && pipeline.getPlan()
                         .getSnapshot()
                         .equals(other.pipeline.getPlan().getSnapshot());

@@ -20,19 +20,24 @@ public final class VersionSwitch {
     /** Continues with {@code newPlan}, which differs only in its rule version. Scores stay valid. */
     public void rebase(Plan newPlan, long nowNanos) {
         pipeline.getAdaptivePlan().rebase(newPlan, nowNanos);
-        if (!newPlan.getSnapshot().onDemandScorers().isEmpty()) {
-            ledger.discardDemands(nowNanos);
-            pipeline.getScoreFailures().retryOnDemandFailures(nowNanos);
-            if (ledger.getUnfinishedCount() > 0) {
-                scheduler.getAdmission().add(pipeline);
-            }
-        }
+        discardDemands(nowNanos);
         // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
         // of a screen that a shared pipeline has already answered.
         if (pipeline.isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
             rejoinRows(nowNanos);
         } else {
             pipeline.getRebaser().startPass();
+        }
+    }
+
+    /** Forgets which {@code on_demand} scores the rows without a verdict need, and their failures. Another rule version may need others. */
+    public void discardDemands(long nowNanos) {
+        if (!pipeline.getPlan().getSnapshot().onDemandScorers().isEmpty()) {
+            ledger.discardDemands(nowNanos);
+            pipeline.getScoreFailures().retryOnDemandFailures(nowNanos);
+            if (ledger.getUnfinishedCount() > 0) {
+                scheduler.getAdmission().add(pipeline);
+            }
         }
     }
 
@@ -60,13 +65,20 @@ public final class VersionSwitch {
         }
     }
 
-    /**
-     * Has one joined row joined again, after it has been scored by {@code comparedScorers} too. The {@link VerdictRebaser} must
-     * have released it.
-     */
-    public void rejoinRow(int rowIndex, ScorerSet comparedScorers, long nowNanos) {
+    /** Has one joined row joined again. The {@link VerdictRebaser} must have released it. */
+    public void rejoinRow(int rowIndex, long nowNanos) {
+        restartRow(ledger.reopenRow(rowIndex), nowNanos);
+    }
+
+    /** Like {@link #rejoinRow}, after the row has been scored by {@code comparedScorers}. The join sees {@code visibleScorers} of them. */
+    public void rejoinRecallRow(int rowIndex, ScorerSet visibleScorers, ScorerSet comparedScorers, long nowNanos) {
         Row row = ledger.reopenRow(rowIndex);
+        row.visibleScorers = visibleScorers;
         row.comparedScorers = comparedScorers;
+        restartRow(row, nowNanos);
+    }
+
+    private void restartRow(Row row, long nowNanos) {
         row.demand = null;
         scheduler.getAdmission().add(pipeline);
         pipeline.startRow(row, nowNanos);

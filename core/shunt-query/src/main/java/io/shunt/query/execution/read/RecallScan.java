@@ -133,6 +133,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         reservedDeltaBytes = 0;
         pass = new Pass(snapshot);
         pipeline.reopenInput();
+        pipeline.getVersionSwitch().discardDemands(deltas.nanoTime());
         startPass();
     }
 
@@ -325,34 +326,34 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         return pass.delta != null && reader.isFinished();
     }
 
-    /** The comparison can need {@code on_demand} scores that the join did not. A row that lacks one is scored and joined again. */
+    /** The first join of a row sees no {@code on_demand} score. A row for which the comparison needs one is scored and joined again. */
     private void closeInputIfScored(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
+        // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
+        long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
+        var comparison = new RecallComparison(
+                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot, joinDelta, rowCount);
         if (pass.snapshot.onDemandScorers().isEmpty()) {
-            closeInput(joinDelta, nowNanos);
+            closeInput(comparison, nowNanos);
             return;
         }
-        DeltaIndex index = requireNonNull(pass.delta).index();
         deltas.runInBackground(
-                pass.scores.createSearch(
-                        pipeline, joinDelta == null ? List.of(index) : List.of(index, joinDelta.index())),
+                pass.scores.createSearch(pipeline, comparison),
                 bindToPass(scorersByRowIndex -> {
                     if (scorersByRowIndex.isEmpty()) {
-                        closeInput(joinDelta, deltas.nanoTime());
+                        closeInput(comparison, deltas.nanoTime());
                         return;
                     }
                     pass.isJoined = false;
                     pipeline.getRebaser().releaseRows(scorersByRowIndex.keySet());
-                    scorersByRowIndex.forEach((rowIndex, scorers) ->
-                            pipeline.getVersionSwitch().rejoinRow(rowIndex, scorers, deltas.nanoTime()));
+                    scorersByRowIndex.forEach((rowIndex, needed) -> pipeline.getVersionSwitch()
+                            .rejoinRecallRow(
+                                    rowIndex, needed.resultScorers(), needed.comparedScorers(), deltas.nanoTime()));
                 }),
                 bindToPass(pipeline::fail));
     }
 
-    private void closeInput(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
-        // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
-        long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
-        pipeline.setComparison(new RecallComparison(
-                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot, joinDelta, rowCount));
+    private void closeInput(RecallComparison comparison, long nowNanos) {
+        pipeline.setComparison(comparison);
         pipeline.closeInput(nowNanos);
     }
 

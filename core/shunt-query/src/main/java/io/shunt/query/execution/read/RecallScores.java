@@ -1,18 +1,17 @@
 package io.shunt.query.execution.read;
 
-import io.shunt.protocol.ScorerSet;
-import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.result.RecallComparison;
+import io.shunt.query.execution.result.RecallComparison.NeededScores;
 import io.shunt.query.plan.Snapshot;
-import io.shunt.rules.DeltaIndex;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Finds the joined rows of a recall that lack an {@code on_demand} score which a rule of another compared version tests. */
+/** Finds the joined rows of a recall that lack an {@code on_demand} score which its comparison needs, or whose join saw other scores than its result has. */
 final class RecallScores {
     /** Bounds the rows that return to the heap at once. */
     private static final int MAX_FOUND_ROW_COUNT = 8_192;
@@ -26,7 +25,7 @@ final class RecallScores {
      * Returns work for a background thread, which gives the needed scorers of the next such rows by their indexes, or none after
      * the last row. No row may change until it has ended.
      */
-    Supplier<Map<Integer, ScorerSet>> createSearch(RowPipeline pipeline, List<DeltaIndex> indexes) {
+    Supplier<Map<Integer, NeededScores>> createSearch(RowPipeline pipeline, RecallComparison comparison) {
         Snapshot snapshot = pipeline.getPlan().getSnapshot();
         if (snapshot.ruleVersion() != joinedVersion) {
             joinedVersion = snapshot.ruleVersion();
@@ -36,16 +35,16 @@ final class RecallScores {
         int rowCount = rows.size();
         return () -> {
             var parser = new ScanParser();
-            Map<Integer, ScorerSet> scorersByRowIndex = new LinkedHashMap<>();
+            Map<Integer, NeededScores> scorersByRowIndex = new LinkedHashMap<>();
             while (nextRowIndex < rowCount && scorersByRowIndex.size() < MAX_FOUND_ROW_COUNT && !pipeline.isClosed()) {
                 Row row = rows.get(nextRowIndex++);
-                ScanFields scan = parser.locateFields(row.payload);
-                ScorerSet scorers = ScorerSet.NONE;
-                for (DeltaIndex index : indexes) {
-                    scorers = scorers.plus(index.findNeededScorers(scan, snapshot.onDemandScorers()));
+                if (row.state != Row.State.JOINED) {
+                    continue;
                 }
-                if (row.state == Row.State.JOINED && !row.getKnownScorers().containsAll(scorers)) {
-                    scorersByRowIndex.put(row.index, scorers);
+                NeededScores needed = comparison.findNeededScores(parser.locateFields(row.payload), row.getDemand());
+                if (!needed.resultScorers().equals(row.visibleScorers)
+                        || !row.getKnownScorers().containsAll(needed.comparedScorers())) {
+                    scorersByRowIndex.put(row.index, needed);
                 }
             }
             return scorersByRowIndex;

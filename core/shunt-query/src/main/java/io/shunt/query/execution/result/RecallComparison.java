@@ -10,6 +10,7 @@ import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,14 @@ public final class RecallComparison {
             ScorerDemand demand,
             Verdict previousVerdict,
             int comparedRuleCount) {}
+
+    /**
+     * The {@code on_demand} scorers that a row needs.
+     *
+     * @param resultScorers under the result's rule version
+     * @param comparedScorers under that or any earlier version that the recall compares
+     */
+    public record NeededScores(ScorerSet resultScorers, ScorerSet comparedScorers) {}
 
     /** The changes from the pinned version to the newer one under which the rows were joined. */
     public record JoinDelta(DeltaIndex index, long joinedVersion) {}
@@ -65,20 +74,30 @@ public final class RecallComparison {
         return new RecallDifferences(this, deltas, rows);
     }
 
+    /** Returns the scores that {@code scan} needs, given its demand under the version of the joins. */
+    public NeededScores findNeededScores(ScanFields scan, ScorerDemand joined) {
+        ScorerSet resultScorers = translateDemand(scan, joined).scorers();
+        return new NeededScores(resultScorers, resultScorers.plus(index.findNeededScorers(scan, onDemandScorers)));
+    }
+
+    /** The rules of {@code joined} must have seen exactly the {@link NeededScores#resultScorers} among the {@code on_demand} scores. */
     Difference compareRow(ScanFields scan, int[] scores, DeltaIndex.CountedMatch joined) {
         ScorerDemand demand = translateDemand(scan, joined.demand());
-        int[] shadowScores = demand.maskScores(scores, onDemandScorers);
+        int[] resultScores = demand.maskScores(scores, onDemandScorers);
         List<DeltaIndex.Form> joinForms =
-                joinDelta == null ? List.of() : joinDelta.index().findForms(scan, scores, shadowScores);
+                joinDelta == null ? List.of() : joinDelta.index().findForms(scan, resultScores);
         DeltaIndex.CountedMatch pinned =
                 joinDelta == null ? joined : joined.translate(joinForms, joinDelta.joinedVersion(), pinnedVersion);
-        List<DeltaIndex.Form> forms = index.findForms(scan, scores, shadowScores);
-        RuleMatcher.Match match =
-                pinned.translate(forms, pinnedVersion, resultVersion).match();
+        List<DeltaIndex.Form> resultForms = index.findForms(scan, resultScores);
+        DeltaIndex.CountedMatch result = pinned.translate(resultForms, pinnedVersion, resultVersion);
+        // An enforcing rule of the result's version matches alike with either array. One of an earlier version needs
+        // all scores.
+        List<DeltaIndex.Form> forms = Arrays.equals(scores, resultScores) ? resultForms : index.findForms(scan, scores);
+        RuleMatcher.Match match = result.match();
         RuleMatcher.Match previousMatch =
-                pinned.translate(forms, pinnedVersion, sinceVersion).match();
+                result.translate(forms, resultVersion, sinceVersion).match();
         boolean isListed = !match.withoutShadowRules().equals(previousMatch.withoutShadowRules())
-                || pinned.findMildestVerdict(forms, pinnedVersion, sinceVersion, resultVersion) != match.verdict();
+                || result.findMildestVerdict(forms, resultVersion, sinceVersion, resultVersion) != match.verdict();
         return new Difference(
                 isListed,
                 match,
