@@ -1,5 +1,6 @@
 package io.shunt.simulator;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -168,13 +169,17 @@ final class InvariantMonitor implements MessageObserver {
                 continue;
             }
             TaskOutput.RowMatch match = matchByIndex.getOrDefault(index, TaskOutput.RowMatch.getDefaultInstance());
-            boolean hasNeededScores = match.getNeededScorerIndexesList().stream()
+            // A recall names the on_demand scores that its join sees. Any other join sees those that the row needs.
+            List<Integer> visibleScorers =
+                    task.getHasVisibleScorers() ? task.getVisibleScorerIndexesList() : match.getNeededScorerIndexesList();
+            boolean hasNeededScores = visibleScorers.stream()
                     .allMatch(scorerIndex -> task.getScorerIndexesList().contains(scorerIndex)
                             || task.getShippedScorerIndexesList().contains(scorerIndex));
+            check(hasNeededScores || !task.getHasVisibleScorers(), () -> key + " lacks a visible score");
             check(hasNeededScores || match.getMatch().isEmpty(), () -> key + " gave a verdict without a needed score");
             checkStable(
                     matchByInput,
-                    new JoinInput(task.getPayloads(index), task.getRuleVersion(), hasNeededScores),
+                    new JoinInput(task.getPayloads(index), task.getRuleVersion(), hasNeededScores, visibleScorers.equals(match.getNeededScorerIndexesList()) ? null : visibleScorers),
                     match,
                     () -> "a verdict of " + key);
         }
@@ -198,5 +203,6 @@ final class InvariantMonitor implements MessageObserver {
 
     private record ScoreInput(ByteString payload, int scorerIndex) {}
 
-    private record JoinInput(ByteString payload, long ruleVersion, boolean hasNeededScores) {}
+    /** {@code otherVisibleScorers} is null if the join saw the scores that the row needs. */
+    private record JoinInput(ByteString payload, long ruleVersion, boolean hasNeededScores, @Nullable List<Integer> otherVisibleScorers) {}
 }
