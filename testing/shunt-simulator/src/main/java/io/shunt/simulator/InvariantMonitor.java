@@ -1,6 +1,5 @@
 package io.shunt.simulator;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the safety conditions of replanning on every message as it is sent, including the output of attempts that lose.
@@ -170,8 +170,9 @@ final class InvariantMonitor implements MessageObserver {
             }
             TaskOutput.RowMatch match = matchByIndex.getOrDefault(index, TaskOutput.RowMatch.getDefaultInstance());
             // A recall names the on_demand scores that its join sees. Any other join sees those that the row needs.
-            List<Integer> visibleScorers =
-                    task.getHasVisibleScorers() ? task.getVisibleScorerIndexesList() : match.getNeededScorerIndexesList();
+            List<Integer> visibleScorers = task.getHasVisibleScorers()
+                    ? task.getVisibleScorerIndexesList()
+                    : match.getNeededScorerIndexesList();
             boolean hasNeededScores = visibleScorers.stream()
                     .allMatch(scorerIndex -> task.getScorerIndexesList().contains(scorerIndex)
                             || task.getShippedScorerIndexesList().contains(scorerIndex));
@@ -179,7 +180,11 @@ final class InvariantMonitor implements MessageObserver {
             check(hasNeededScores || match.getMatch().isEmpty(), () -> key + " gave a verdict without a needed score");
             checkStable(
                     matchByInput,
-                    new JoinInput(task.getPayloads(index), task.getRuleVersion(), hasNeededScores, visibleScorers.equals(match.getNeededScorerIndexesList()) ? null : visibleScorers),
+                    new JoinInput(
+                            task.getPayloads(index),
+                            task.getRuleVersion(),
+                            hasNeededScores,
+                            visibleScorers.equals(match.getNeededScorerIndexesList()) ? null : visibleScorers),
                     match,
                     () -> "a verdict of " + key);
         }
@@ -204,5 +209,9 @@ final class InvariantMonitor implements MessageObserver {
     private record ScoreInput(ByteString payload, int scorerIndex) {}
 
     /** {@code otherVisibleScorers} is null if the join saw the scores that the row needs. */
-    private record JoinInput(ByteString payload, long ruleVersion, boolean hasNeededScores, @Nullable List<Integer> otherVisibleScorers) {}
+    private record JoinInput(
+            ByteString payload,
+            long ruleVersion,
+            boolean hasNeededScores,
+            @Nullable List<Integer> otherVisibleScorers) {}
 }

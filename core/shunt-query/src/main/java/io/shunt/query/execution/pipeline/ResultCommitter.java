@@ -103,7 +103,9 @@ public final class ResultCommitter {
         }
         finishRow(row, match, attempt.snapshot.ruleVersion());
         scheduler.getAdmission().recordFinishedRow();
-        attempt.history.commitRow(row);
+        if (row.reopenedDiscardCount != pipeline.getHistory().getDiscardCount()) {
+            attempt.history.commitRow(row);
+        }
     }
 
     public void setMatch(Row row, DeltaIndex.CountedMatch match) {

@@ -61,6 +61,8 @@ public final class Row {
 
     public RuleMatcher.@Nullable Match match;
     int blockingRuleCount;
+    /** While this equals the history's discard count, that history still counts a verdict of the row which was reopened. */
+    int reopenedDiscardCount = -1;
     /** The responsible attempt of a running row, and the replaced one of a queued row that has moved. */
     @Nullable
     Attempt attempt;

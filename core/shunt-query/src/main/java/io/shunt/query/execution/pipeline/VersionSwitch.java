@@ -80,6 +80,7 @@ public final class VersionSwitch {
 
     private void restartRow(Row row, long nowNanos) {
         row.demand = null;
+        row.reopenedDiscardCount = pipeline.getHistory().getDiscardCount();
         scheduler.getAdmission().add(pipeline);
         pipeline.startRow(row, nowNanos);
     }

@@ -27,6 +27,7 @@ public final class PlanHistory {
 
     private final SchedulerMetrics metrics;
     private final List<Entry> entries = new ArrayList<>(2);
+    private int discardCount;
     private final List<RevisionEntry> revisions = new ArrayList<>(0);
     private final List<PlanEntry> plans = new ArrayList<>(1);
 
@@ -158,8 +159,14 @@ public final class PlanHistory {
         return plans.isEmpty() ? null : plans.getLast().plan();
     }
 
+    /** Returns how often {@link #discardVerdicts} has run. */
+    public int getDiscardCount() {
+        return discardCount;
+    }
+
     /** Notes that a rebase has discarded what the joins so far have committed. */
     public void discardVerdicts() {
+        discardCount++;
         entries.stream().filter(entry -> entry.task.getFragment().hasJoin()).forEach(Entry::discardCommits);
     }
 
