@@ -197,7 +197,7 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Returns whether every other attempt is refused too if one gets {@code refusal}. */
     final boolean isRefusalFinal(Failure refusal) {
-        return !refusal.getNamesUnknownStation() && isRefusalFinal(ErrorCode.valueOf(refusal.getCode()));
+        return !refusal.getNamesUnknownStation() && isRefusalFinal(Failures.decodeCode(refusal));
     }
 
     /** Returns whether every other attempt is refused too if one is refused with {@code code}. */
@@ -216,7 +216,7 @@ abstract class RoutedCall<T> extends Call<T> {
 
     /** Returns null if another coordinator would give the same answer. */
     static @Nullable AttemptReason findRetryReason(Failure failure) {
-        return switch (ErrorCode.valueOf(failure.getCode())) {
+        return switch (Failures.decodeCode(failure)) {
             case CATALOG_UNAVAILABLE, INPUT_UNAVAILABLE, OUTCOME_UNKNOWN -> AttemptReason.UNAVAILABLE;
             case OVERLOADED, DEADLINE_EXCEEDED -> AttemptReason.OVERLOADED;
             default -> null;

@@ -1,5 +1,6 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.codec.UnknownFields;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -81,6 +82,7 @@ final class RequestEvaluator {
             if (state.topology().getLineage().getAwaitsRestore() && !header.hasRestoreBackupPage()) {
                 throw new ShuntException(ErrorCode.PERMISSION_DENIED, FirstTopology.AWAITS_RESTORE_MESSAGE);
             }
+            UnknownFields.checkAllFields(header);
             return switch (header.getKindCase()) {
                 case CHANGE_RULES -> changeRules(state, request);
                 case PREVIEW_CHANGE -> respond(previewChange(state, request));

@@ -1,5 +1,6 @@
 package io.shunt.coordinator;
 
+import io.shunt.protocol.codec.UnknownFields;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -198,6 +199,7 @@ public final class Coordinator implements Component {
             case SCREEN, SWEEP, STORE -> {
                 requireController(grant);
                 checkNotRemoved();
+                UnknownFields.checkQuery(message);
                 engine.submit(request);
             }
             case CATALOG ->
@@ -222,7 +224,7 @@ public final class Coordinator implements Component {
                         request,
                         grant,
                         _ -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators())));
-            case KIND_NOT_SET -> throw ShuntException.invalidArgument("the request has no known kind");
+            case KIND_NOT_SET -> throw ShuntException.invalidArgument("the request is of a later release; upgrade every node, and run: shunt cluster finalize-upgrade");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.catalog.history;
 
+import io.shunt.protocol.codec.UnknownFields;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
@@ -60,7 +61,9 @@ final class ChangeResolver {
             ByteString encoded = requestedRule;
             Rule rule = CanonicalRuleParser.parse(requestedRule);
             if (rule == null) {
-                rule = RuleCodec.decode(CatalogCodec.parse(RuleRecord.parser(), requestedRule));
+                RuleRecord record = CatalogCodec.parse(RuleRecord.parser(), requestedRule);
+                UnknownFields.checkAllFields(record);
+                rule = RuleCodec.decode(record);
                 encoded = RuleCodec.encode(rule).toByteString();
             }
             if (rule.source().isEmpty() && !source.isEmpty()) {

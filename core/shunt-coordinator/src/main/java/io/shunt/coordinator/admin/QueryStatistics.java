@@ -1,5 +1,6 @@
 package io.shunt.coordinator.admin;
 
+import io.shunt.protocol.codec.Failures;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Failure;
@@ -65,7 +66,7 @@ final class QueryStatistics {
 
     /** Returns whether a query was refused or timed out for a reason other than the caller's own error. */
     static boolean isMiss(Failure failure) {
-        return switch (ErrorCode.valueOf(failure.getCode())) {
+        return switch (Failures.decodeCode(failure)) {
             case INVALID_ARGUMENT, OUTSIDE_RETENTION, UNAUTHENTICATED, PERMISSION_DENIED, LIMIT_EXCEEDED -> false;
             default -> true;
         };
@@ -94,7 +95,7 @@ final class QueryStatistics {
             latencySumNanos += elapsedNanos;
             return;
         }
-        failureCounts[getIndex(ErrorCode.valueOf(failure.getCode()))]++;
+        failureCounts[getIndex(Failures.decodeCode(failure))]++;
         if (isMiss(failure)) {
             missedCount++;
             interval.missedCount++;

@@ -119,7 +119,7 @@ public final class CatalogCodec {
                 preview.getRuleCount(),
                 preview.getRefusalsList().stream()
                         .map(refusal -> new RuleChangePreview.Refusal(
-                                ErrorCode.valueOf(refusal.getCode()), refusal.getMessage()))
+                                Failures.decodeCode(refusal), refusal.getMessage()))
                         .toList());
     }
 
