@@ -38,14 +38,21 @@ public final class Benchmark {
         this.progress = progress;
     }
 
-    /** Runs a plan of one host. The nodes' files and the histories stay in {@code keptDirectory}, if there is one. */
-    public Report runAlone(RunPlan plan, ClusterSpec spec, @Nullable Path keptDirectory)
+    /**
+     * Runs a plan of one host. The nodes' files and the histories stay in {@code keptDirectory}, if there is one.
+     *
+     * @param nextRelease what an {@link UpgradeDriver} installs during the run, or null
+     */
+    public Report runAlone(RunPlan plan, ClusterSpec spec, @Nullable Path keptDirectory, @Nullable Installation nextRelease)
             throws IOException, InterruptedException {
         Path root = keptDirectory != null ? keptDirectory : Files.createTempDirectory("shunt-bench-");
         try (Watchdog watchdog = new Watchdog(findCgroup(plan), keptDirectory == null ? root : null)) {
             ClusterDirectory directory = ClusterDirectory.create(root, spec);
             var files = new RunFiles(Files.createDirectories(root.resolve("results")));
             try (HostRun run = createHostRun(plan, 0, directory, watchdog)) {
+                if (nextRelease != null) {
+                    run.prepareUpgrades(nextRelease);
+                }
                 run.run(run.startAlone(), files);
             }
             progress.accept("checking the histories");

@@ -197,6 +197,15 @@ final class HostNodes implements FaultTarget, AutoCloseable {
         process.submit(() -> process.restart(disk, snapshotId));
     }
 
+    /** Stops the node gracefully, and starts {@code command} instead, without waiting for either. */
+    void replaceProcess(String nodeId, List<String> command) {
+        processes.forEach((node, process) -> {
+            if (node.id().equals(nodeId)) {
+                process.submit(() -> process.replaceProcess(command));
+            }
+        });
+    }
+
     @Override
     public @Nullable String findCatalogLeader() {
         if (leaderId == null) {

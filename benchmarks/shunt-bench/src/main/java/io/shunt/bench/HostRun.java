@@ -51,6 +51,7 @@ final class HostRun implements AutoCloseable {
     private @Nullable LoadGenerator load;
     private @Nullable LoadClock loadClock;
     private @Nullable StartBarrier barrier;
+    private @Nullable UpgradeDriver upgrades;
 
     HostRun(
             Stack stack,
@@ -69,6 +70,13 @@ final class HostRun implements AutoCloseable {
         nodes = new HostNodes(
                 stack, workload, directory, plan.hosts().get(hostIndex).nodeIds(), cgroups, watchdog, this::addWarning);
         faults = new FaultDriver(workload, nodes.getNodes(), faultLoop, nodes);
+    }
+
+    /** Makes {@link #run} upgrade the nodes to {@code next}, roll them back and upgrade them again. */
+    void prepareUpgrades(Installation next) throws IOException, InterruptedException {
+        progress.accept("preparing the upgrade to " + next.root());
+        upgrades = new UpgradeDriver(
+                Installation.findCurrent(), next, directory.getRoot(), nodes::replaceProcess, progress, this::addWarning);
     }
 
     /** Starts a cluster that is all on this host, and returns a start time at which it is ready. */
@@ -172,16 +180,20 @@ final class HostRun implements AutoCloseable {
         // This runs each node's fault channel for the first time, which must not take the CPU time of the first
         // queries.
         faultLoop.execute(() -> startFaults(NettyEventLoop.convertSystemTime(originNanos)));
+        if (upgrades != null) {
+            upgrades.start(originNanos);
+        }
         monitor.sleepUntil(-workload.warmupNanos());
         monitor.run(progress);
         monitor.sleepUntil(workload.getEndNanos());
-        List<FaultMark> marks = CompletableFuture.supplyAsync(
+        List<FaultMark> marks = new ArrayList<>(upgrades == null ? List.of() : upgrades.finish());
+        marks.addAll(CompletableFuture.supplyAsync(
                         () -> {
                             faults.stop();
                             return faults.getMarks();
                         },
                         faultLoop::execute)
-                .join();
+                .join());
         if (load != null) {
             progress.accept("auditing the rules and the stored scans");
             load.finish(this::addWarning);
@@ -233,6 +245,9 @@ final class HostRun implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (upgrades != null) {
+            upgrades.close();
+        }
         faultLoop.close();
         nodes.close();
         if (barrier != null) {

@@ -115,6 +115,17 @@ final class NodeProcess {
         cluster.kill(List.of(nodeId));
     }
 
+    /** Stops the process gracefully, and starts {@code command} instead. A node that is down starts it later. */
+    void replaceProcess(List<String> command) throws IOException, InterruptedException {
+        cluster.setNodeCommand(nodeId, command);
+        if (cluster.findProcess(nodeId).isPresent()) {
+            meter.readCounters(LAST_READING_TIMEOUT).join();
+            cluster.stop(List.of(nodeId));
+            kill();
+            restart(Fault.Disk.KEEP, /* snapshotId= */ 0);
+        }
+    }
+
     /** Pauses the process during the copy, so that the copy is what a crash at one instant would have left. */
     void snapshotDisk(int snapshotId) throws IOException, InterruptedException {
         cluster.pause(nodeId);

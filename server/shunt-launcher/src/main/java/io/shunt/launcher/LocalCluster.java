@@ -1,5 +1,6 @@
 package io.shunt.launcher;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.node.config.MemberConfig;
@@ -36,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterDirectory directory;
     private final LaunchOptions options;
     private final Map<String, Process> children = new ConcurrentHashMap<>();
+    private final Map<String, List<String>> commandByNodeId = new ConcurrentHashMap<>();
     private final Thread shutdownHook = new Thread(this::killChildren, "cluster-shutdown");
 
     private boolean closed;
@@ -88,17 +90,10 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster is shutting down");
         }
         String nodeId = member.id();
-        var nodeOptions = new NodeOptions(
-                directory.getClusterFile().path(),
-                nodeId,
-                directory.getDataDirectory(nodeId),
-                directory.getLogFile(nodeId),
-                directory.getStatusFile(nodeId),
-                options.faultsEnabled() ? directory.getFaultFile(nodeId) : null,
-                !options.detached());
+        NodeOptions nodeOptions = createNodeOptions(nodeId);
         List<String> command = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         command.addAll(options.commandPrefix().apply(member));
-        command.addAll(commandLine.createForSharedMachine(nodeOptions, directory.getConfig()));
+        command.addAll(commandByNodeId.getOrDefault(nodeId, commandLine.createForSharedMachine(nodeOptions, directory.getConfig())));
         Files.deleteIfExists(directory.getStatusFile(nodeId));
         DurableFiles.createDirectories(nodeOptions.dataDirectory());
         Process process = new ProcessBuilder(command)
@@ -108,6 +103,29 @@ public final class LocalCluster implements AutoCloseable {
         children.put(nodeId, process);
         return ProcessFile.Entry.create(
                 member.toMember(directory.getConfig().tls()), process.pid(), nodeOptions.dataDirectory());
+    }
+
+    private NodeOptions createNodeOptions(String nodeId) {
+        return new NodeOptions(
+                directory.getClusterFile().path(),
+                nodeId,
+                directory.getDataDirectory(nodeId),
+                directory.getLogFile(nodeId),
+                directory.getStatusFile(nodeId),
+                options.faultsEnabled() ? directory.getFaultFile(nodeId) : null,
+                !options.detached());
+    }
+
+    /** Returns the command line of each node's JVM in this release. */
+    public Map<String, List<String>> createNodeCommands() throws IOException {
+        var commandLine = new NodeCommandLine(options.mainClass());
+        return directory.getNodeIds().stream()
+                .collect(Collectors.toMap(nodeId -> nodeId, nodeId -> commandLine.createForSharedMachine(createNodeOptions(nodeId), directory.getConfig())));
+    }
+
+    /** Makes later starts of the node use {@code command}, from another release's {@link #createNodeCommands}. */
+    public void setNodeCommand(String nodeId, List<String> command) {
+        commandByNodeId.put(nodeId, command);
     }
 
     /** Waits until the nodes are warm and have caught up. It fails at once if one of them exits. */

@@ -1,5 +1,6 @@
 package io.shunt.cli.bench;
 
+import io.shunt.bench.Installation;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.bench.Stack;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Runs a workload on real processes and checks every answer. Exits with 1 after a violation.",
-        subcommands = {PrepareCommand.class, HostCommand.class, MergeCommand.class})
+        subcommands = {PrepareCommand.class, HostCommand.class, MergeCommand.class, NodeCommandsCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     private final Stack stack;
 
@@ -45,6 +46,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Runs the cluster in this new directory, and keeps its data, logs and histories.")
     private @Nullable Path keptDirectory;
 
+    @Option(
+            names = "--upgrade-to",
+            paramLabel = "DIRECTORY",
+            description = "The next release's archive or checkout. The nodes are upgraded, rolled back and upgraded again.")
+    private @Nullable Path nextReleaseDirectory;
+
     public BenchCommand() {
         this(Stack.SHUNT);
     }
@@ -62,8 +69,12 @@ public final class BenchCommand implements Callable<Integer> {
         }
         ReportOutput.prepareFile(reportFile);
         Report report = planOptions.runLocally(
-                stack, workloadOptions, machineOptions.createBenchmark(stack, commandLine.getErr()), keptDirectory);
+                stack, workloadOptions, machineOptions.createBenchmark(stack, commandLine.getErr()), keptDirectory, nextReleaseDirectory == null ? null : new Installation(nextReleaseDirectory));
         Json.write(reportFile, report);
-        return ReportOutput.printSummary(report, commandLine);
+        int exitCode = ReportOutput.printSummary(report, commandLine);
+        if (nextReleaseDirectory != null) {
+            commandLine.getOut().append(UpgradeTable.format(report.faults(), report.series())).flush();
+        }
+        return exitCode;
     }
 }

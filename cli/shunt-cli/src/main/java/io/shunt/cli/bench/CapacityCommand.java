@@ -140,7 +140,7 @@ public final class CapacityCommand implements Callable<Integer> {
                         Stack.SHUNT,
                         options,
                         machineOptions.createBenchmark(Stack.SHUNT, new PrintWriter(Writer.nullWriter())),
-                        null));
+                        /* keptDirectory= */ null, /* nextRelease= */ null));
             }
         }
         scenarios.parallelStream()
