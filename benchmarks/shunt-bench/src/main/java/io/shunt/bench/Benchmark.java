@@ -43,7 +43,8 @@ public final class Benchmark {
      *
      * @param nextRelease what an {@link UpgradeDriver} installs during the run, or null
      */
-    public Report runAlone(RunPlan plan, ClusterSpec spec, @Nullable Path keptDirectory, @Nullable Installation nextRelease)
+    public Report runAlone(
+            RunPlan plan, ClusterSpec spec, @Nullable Path keptDirectory, @Nullable Installation nextRelease)
             throws IOException, InterruptedException {
         Path root = keptDirectory != null ? keptDirectory : Files.createTempDirectory("shunt-bench-");
         try (Watchdog watchdog = new Watchdog(findCgroup(plan), keptDirectory == null ? root : null)) {

@@ -76,7 +76,12 @@ final class HostRun implements AutoCloseable {
     void prepareUpgrades(Installation next) throws IOException, InterruptedException {
         progress.accept("preparing the upgrade to " + next.root());
         upgrades = new UpgradeDriver(
-                Installation.findCurrent(), next, directory.getRoot(), nodes::replaceProcess, progress, this::addWarning);
+                Installation.findCurrent(),
+                next,
+                directory.getRoot(),
+                nodes::replaceProcess,
+                progress,
+                this::addWarning);
     }
 
     /** Starts a cluster that is all on this host, and returns a start time at which it is ready. */

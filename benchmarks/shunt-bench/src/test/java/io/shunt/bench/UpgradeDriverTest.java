@@ -27,8 +27,8 @@ class UpgradeDriverTest {
 
     @Test
     void restartsWithEachReleaseInTurnAndResumesACommandThatStops() throws Exception {
-        Installation current = createInstallation(
-                "current", "if mkdir \"$0.ran\" 2>/dev/null; then echo 'misses rose'; exit 1; fi");
+        Installation current =
+                createInstallation("current", "if mkdir \"$0.ran\" 2>/dev/null; then echo 'misses rose'; exit 1; fi");
         Installation next = createInstallation("next", "mkdir \"$0.ran\" 2>/dev/null || exec sleep 60");
 
         try (var driver = new UpgradeDriver(
@@ -57,7 +57,8 @@ class UpgradeDriverTest {
 
     /** Its {@code cluster upgrade} restarts {@code rule-0} through {@code --command}, and then runs {@code script}. */
     private Installation createInstallation(String name, String script) throws IOException {
-        Path launcher = Files.createDirectories(directory.resolve(name + "/bin")).resolve("shunt");
+        Path launcher =
+                Files.createDirectories(directory.resolve(name + "/bin")).resolve("shunt");
         Files.writeString(launcher, """
                 #!/bin/sh
                 if [ "$1" = bench ]; then

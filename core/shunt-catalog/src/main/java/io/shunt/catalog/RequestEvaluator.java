@@ -1,6 +1,5 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.codec.UnknownFields;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -20,6 +19,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.UnknownFields;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
@@ -281,6 +281,7 @@ final class RequestEvaluator {
         return CatalogResponse.newBuilder()
                 .setVersion(version)
                 .setContentHash(state.getContentHash(version))
+                .setMatchingVersion(state.getMatchingVersion(version))
                 .setPayload(table.getTable(state, version).encode(state).rules());
     }
 

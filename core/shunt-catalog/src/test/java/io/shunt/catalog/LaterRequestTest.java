@@ -2,8 +2,13 @@ package io.shunt.catalog;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
+import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.TokenRole;
@@ -47,6 +52,28 @@ class LaterRequestTest {
     @Test
     void refusesAnUnknownKindOfRequest() {
         assertRefused(CatalogRequest.newBuilder().setUnknownFields(LATER_FIELD).build());
+    }
+
+    @Test
+    void refusesABackupOfALaterClusterVersion() {
+        cluster.upsert("ivory");
+        BackupPage.Builder page = CatalogCodec.parse(
+                BackupPage.parser(),
+                cluster.callSuccessfully(CatalogRequest.newBuilder()
+                                .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                                .build())
+                        .getPayload())
+                .toBuilder();
+        page.getTopologyBuilder().setClusterVersion(ProtocolVersions.RELEASE.maxVersion() + 1);
+
+        new TestCluster(3, 1)
+                .assertRefused(
+                        CatalogRequest.newBuilder()
+                                .setRestoreBackupPage(RestoreOptions.getDefaultInstance())
+                                .setPayload(page.build().toByteString())
+                                .build(),
+                        ErrorCode.INVALID_ARGUMENT,
+                        "install the newer release");
     }
 
     private void assertRefused(CatalogRequest request) {

@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.rules.DeltaIndex;
+import io.shunt.rules.MatchingVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -108,6 +109,20 @@ class MatcherUpgradeTest {
         assertThat(clear.translate(forms, 1, 2).match().ruleIds()).containsExactly("horn");
         assertThat(clear.translate(forms, 1, 3).match().ruleIds()).containsExactly("horn", "rhino");
         assertThat(clear.translate(forms, 1, 3).translate(forms, 3, 1)).isEqualTo(clear);
+    }
+
+    @Test
+    void readOfTheRulesNamesTheMatcherOfThatVersion() {
+        commitOldVersionAndBlockAppends();
+        resumeAppends();
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(List.of(1, 2))
+                .map(version -> cluster.callSuccessfully(CatalogRequest.newBuilder()
+                                .setGetRules(GetRules.newBuilder().setVersion(version))
+                                .build())
+                        .getMatchingVersion())
+                .containsExactly(3, MatchingVersion.LATEST.getNumber());
     }
 
     /** Commits and activates a first version without a matching version, as 0.3.0 stored it. */

@@ -1,6 +1,5 @@
 package io.shunt.coordinator;
 
-import io.shunt.protocol.codec.UnknownFields;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,6 +15,7 @@ import io.shunt.protocol.auth.RequestRates;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.UnknownFields;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
@@ -224,7 +224,9 @@ public final class Coordinator implements Component {
                         request,
                         grant,
                         _ -> request.respond(Response.newBuilder().setDiscovery(describeCoordinators())));
-            case KIND_NOT_SET -> throw ShuntException.invalidArgument("the request is of a later release; upgrade every node, and run: shunt cluster finalize-upgrade");
+            case KIND_NOT_SET ->
+                throw ShuntException.invalidArgument(
+                        "the request is of a later release; upgrade every node, and run: shunt cluster finalize-upgrade");
         }
     }
 

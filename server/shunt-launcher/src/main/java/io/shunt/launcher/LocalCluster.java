@@ -1,6 +1,5 @@
 package io.shunt.launcher;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.node.config.MemberConfig;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The processes of a cluster directory on this machine, whichever launcher started them. Thread-safe. Closing it kills
@@ -93,7 +93,8 @@ public final class LocalCluster implements AutoCloseable {
         NodeOptions nodeOptions = createNodeOptions(nodeId);
         List<String> command = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         command.addAll(options.commandPrefix().apply(member));
-        command.addAll(commandByNodeId.getOrDefault(nodeId, commandLine.createForSharedMachine(nodeOptions, directory.getConfig())));
+        command.addAll(commandByNodeId.getOrDefault(
+                nodeId, commandLine.createForSharedMachine(nodeOptions, directory.getConfig())));
         Files.deleteIfExists(directory.getStatusFile(nodeId));
         DurableFiles.createDirectories(nodeOptions.dataDirectory());
         Process process = new ProcessBuilder(command)
@@ -120,7 +121,10 @@ public final class LocalCluster implements AutoCloseable {
     public Map<String, List<String>> createNodeCommands() throws IOException {
         var commandLine = new NodeCommandLine(options.mainClass());
         return directory.getNodeIds().stream()
-                .collect(Collectors.toMap(nodeId -> nodeId, nodeId -> commandLine.createForSharedMachine(createNodeOptions(nodeId), directory.getConfig())));
+                .collect(Collectors.toMap(
+                        nodeId -> nodeId,
+                        nodeId ->
+                                commandLine.createForSharedMachine(createNodeOptions(nodeId), directory.getConfig())));
     }
 
     /** Makes later starts of the node use {@code command}, from another release's {@link #createNodeCommands}. */

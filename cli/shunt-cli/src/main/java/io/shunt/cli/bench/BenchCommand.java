@@ -1,8 +1,8 @@
 package io.shunt.cli.bench;
 
-import io.shunt.bench.Installation;
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.bench.Installation;
 import io.shunt.bench.Stack;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Report;
@@ -49,7 +49,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--upgrade-to",
             paramLabel = "DIRECTORY",
-            description = "The next release's archive or checkout. The nodes are upgraded, rolled back and upgraded again.")
+            description =
+                    "The next release's archive or checkout. The nodes are upgraded, rolled back and upgraded again.")
     private @Nullable Path nextReleaseDirectory;
 
     public BenchCommand() {
@@ -69,11 +70,18 @@ public final class BenchCommand implements Callable<Integer> {
         }
         ReportOutput.prepareFile(reportFile);
         Report report = planOptions.runLocally(
-                stack, workloadOptions, machineOptions.createBenchmark(stack, commandLine.getErr()), keptDirectory, nextReleaseDirectory == null ? null : new Installation(nextReleaseDirectory));
+                stack,
+                workloadOptions,
+                machineOptions.createBenchmark(stack, commandLine.getErr()),
+                keptDirectory,
+                nextReleaseDirectory == null ? null : new Installation(nextReleaseDirectory));
         Json.write(reportFile, report);
         int exitCode = ReportOutput.printSummary(report, commandLine);
         if (nextReleaseDirectory != null) {
-            commandLine.getOut().append(UpgradeTable.format(report.faults(), report.series())).flush();
+            commandLine
+                    .getOut()
+                    .append(UpgradeTable.format(report.faults(), report.series()))
+                    .flush();
         }
         return exitCode;
     }

@@ -140,7 +140,8 @@ public final class CapacityCommand implements Callable<Integer> {
                         Stack.SHUNT,
                         options,
                         machineOptions.createBenchmark(Stack.SHUNT, new PrintWriter(Writer.nullWriter())),
-                        /* keptDirectory= */ null, /* nextRelease= */ null));
+                        /* keptDirectory= */ null,
+                        /* nextRelease= */ null));
             }
         }
         scenarios.parallelStream()

@@ -1,8 +1,8 @@
 package io.shunt.cli.bench;
 
-import io.shunt.bench.Installation;
 import io.shunt.bench.Benchmark;
 import io.shunt.bench.CpuLimits;
+import io.shunt.bench.Installation;
 import io.shunt.bench.RunPlan;
 import io.shunt.bench.Stack;
 import io.shunt.workload.Node;
@@ -31,13 +31,19 @@ final class PlanOptions {
     private long auditRowCount = 10_000;
 
     /** Runs the workload with all its nodes and clients on this host. */
-    Report runLocally(Stack stack, WorkloadOptions options, Benchmark benchmark, @Nullable Path keptDirectory, @Nullable Installation nextRelease)
+    Report runLocally(
+            Stack stack,
+            WorkloadOptions options,
+            Benchmark benchmark,
+            @Nullable Path keptDirectory,
+            @Nullable Installation nextRelease)
             throws IOException, InterruptedException {
         Workload workload = options.parseWorkload();
         List<String> nodeIds =
                 workload.cluster().getNodes().stream().map(Node::id).toList();
         RunPlan plan = createPlan(workload, options, List.of(new RunPlan.Host("localhost", nodeIds, true)), 0);
-        return benchmark.runAlone(stack.adaptPlan(plan), options.createClusterSpec(workload), keptDirectory, nextRelease);
+        return benchmark.runAlone(
+                stack.adaptPlan(plan), options.createClusterSpec(workload), keptDirectory, nextRelease);
     }
 
     RunPlan createPlan(Workload workload, WorkloadOptions options, List<RunPlan.Host> hosts, long clockUncertaintyMs) {

@@ -12,10 +12,13 @@ import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetHistory;
+import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.VersionList;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleDiff;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,6 +38,8 @@ final class Catalog implements AutoCloseable {
 
     private final ShuntClient client;
     private final ClusterState cluster;
+
+    record MatchedRules(List<Rule> rules, MatchingVersion matchingVersion) {}
 
     /** Connects, so that an unreachable cluster fails after a short timeout. */
     Catalog(ConnectionOptions connection) throws IOException {
@@ -67,6 +72,24 @@ final class Catalog implements AutoCloseable {
     /** Returns that version, or the active one if {@code version} is null. */
     RuleSet getRules(@Nullable Long version) {
         return await(version == null ? client.getRules(TIMEOUT) : client.getRules(version, TIMEOUT));
+    }
+
+    /** Like {@link #getRules}, with the matcher that the cluster uses for that version. */
+    MatchedRules getMatchedRules(@Nullable Long version) {
+        GetRules.Builder rules = GetRules.newBuilder();
+        if (version != null) {
+            rules.setVersion(version);
+        }
+        CatalogResponse response = await(WireClient.of(client)
+                .callCatalog(CatalogRequest.newBuilder().setGetRules(rules).build(), TIMEOUT));
+        if (response.getMatchingVersion() > MatchingVersion.LATEST.getNumber()) {
+            throw new IllegalArgumentException(
+                    "rule_version=%d has matching_version=%d, which this release lacks; use the cluster's release"
+                            .formatted(response.getVersion(), response.getMatchingVersion()));
+        }
+        return new MatchedRules(
+                CatalogCodec.decodeRuleSet(response).rules(),
+                MatchingVersion.fromNumber(response.getMatchingVersion()));
     }
 
     /** Returns the active version, or an empty version 0 before the first one. */

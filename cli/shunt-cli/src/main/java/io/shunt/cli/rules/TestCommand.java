@@ -21,6 +21,7 @@ import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.rulefile.RuleFile;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
 import io.shunt.worker.StandInScorer;
 import java.io.IOException;
@@ -84,7 +85,7 @@ final class TestCommand implements Callable<Integer> {
             scans = ScanFile.readScans(input);
         }
         List<String> scorerNames = listScorerNames();
-        RuleIndex index = RuleIndex.build(loadRules(scorerNames), scorerNames);
+        RuleIndex index = buildIndex(scorerNames);
         try (ProcessSandbox sandbox = openSandbox()) {
             printVerdicts(scans, index, List.copyOf(createScorers(sandbox).values()), listOnDemandScorers(scorerNames));
         }
@@ -176,15 +177,18 @@ final class TestCommand implements Callable<Integer> {
         return scorers;
     }
 
-    private List<Rule> loadRules(List<String> scorerNames) throws IOException {
+    private RuleIndex buildIndex(List<String> scorerNames) throws IOException {
         List<Rule> rules;
+        MatchingVersion matchingVersion = MatchingVersion.LATEST;
         if (draft != null) {
             List<String> validScorerNames = new ArrayList<>(scorerNames);
             validScorerNames.add(Conditions.DEFAULT_SCORER);
             rules = RuleFile.read(draft, validScorerNames).rules();
         } else {
             try (Catalog catalog = new Catalog(connection)) {
-                rules = catalog.getRules(version).rules();
+                Catalog.MatchedRules published = catalog.getMatchedRules(version);
+                rules = published.rules();
+                matchingVersion = published.matchingVersion();
                 checkScorersActive(catalog, rules);
             }
         }
@@ -195,7 +199,7 @@ final class TestCommand implements Callable<Integer> {
                                 .formatted(rule.id(), getScorerName(rule)));
             }
         }
-        return rules;
+        return RuleIndex.build(rules, scorerNames, matchingVersion);
     }
 
     /** A published version must not get other scores here than in the cluster. */

@@ -11,6 +11,7 @@ import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -65,6 +66,7 @@ public final class Backups {
     public static CatalogCommand.Builder createRestoreCommand(
             CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page, long wallTimeMillis) {
         CatalogState.checkFormatVersion(page.getFormatVersion());
+        ProtocolVersions.RELEASE.checkClusterVersion(page.getTopology().getClusterVersion());
         List<String> scorerNames = page.getTopology().getScorerNamesList();
         if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
             ScorerUsage.checkVersions(page.getVersionsList(), state.topology().getScorerNamesList());

@@ -1,6 +1,5 @@
 package io.shunt.catalog.history;
 
-import io.shunt.protocol.codec.UnknownFields;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
@@ -8,6 +7,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.CanonicalRuleParser;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
+import io.shunt.protocol.codec.UnknownFields;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;

@@ -1,7 +1,7 @@
 package io.shunt.coordinator.admin;
 
-import io.shunt.protocol.codec.Failures;
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryInterval;

@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
@@ -118,8 +117,8 @@ public final class CatalogCodec {
                 List.copyOf(delta.getDeletedIdsList()),
                 preview.getRuleCount(),
                 preview.getRefusalsList().stream()
-                        .map(refusal -> new RuleChangePreview.Refusal(
-                                Failures.decodeCode(refusal), refusal.getMessage()))
+                        .map(refusal ->
+                                new RuleChangePreview.Refusal(Failures.decodeCode(refusal), refusal.getMessage()))
                         .toList());
     }
 

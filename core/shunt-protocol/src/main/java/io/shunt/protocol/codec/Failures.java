@@ -1,11 +1,11 @@
 package io.shunt.protocol.codec;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.Failure;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Converts between {@link ShuntException} and its wire form. */
 public final class Failures {
@@ -40,7 +40,11 @@ public final class Failures {
     }
 
     public static ShuntException toException(Failure failure) {
-        return new ShuntException(decodeCode(failure), CODE_BY_NAME.containsKey(failure.getCode()) ? failure.getMessage() : failure.getCode() + ": " + failure.getMessage());
+        return new ShuntException(
+                decodeCode(failure),
+                CODE_BY_NAME.containsKey(failure.getCode())
+                        ? failure.getMessage()
+                        : failure.getCode() + ": " + failure.getMessage());
     }
 
     /** Returns whether {@code failure} promises that its request changed nothing. */
