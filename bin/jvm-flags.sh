@@ -6,4 +6,4 @@ common_flags=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access
 
 # The load generator must not pause: for a collection, for page faults in a growing heap, or to discard compiled code.
 load_generator_flags=(-XX:+UseZGC -Xms1g -Xmx16g -XX:+AlwaysPreTouch -XX:ZCollectionIntervalMinor=2
-  -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+  -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-ProfileExceptionHandlers)

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The JVM's cache of loaded classes and method profiles, which lies beside the jar and has the jar's modification time.
+ * The JVM's cache of loaded classes and linked call sites, which lies beside the jar and has the jar's modification time.
  * {@code bin/shunt} uses it too. See journal/decisions/jvm-warm-up.md for what it gains.
  */
 final class AotCache {
@@ -40,7 +40,9 @@ final class AotCache {
         }
         return FileLocks.callLocked(
                 Path.of(cache + ".lock"),
-                () -> isCurrent(cache, jar) || record(cache, jar) ? Optional.of(cache) : Optional.empty());
+                () -> isCurrent(cache, jar) || record(cache, jar, TrainingMain.class)
+                        ? Optional.of(cache)
+                        : Optional.empty());
     }
 
     private static boolean isCurrent(Path cache, Path jar) throws IOException {
@@ -48,30 +50,52 @@ final class AotCache {
     }
 
     /** Running nodes have mapped the previous cache, so the new one replaces it by a rename. */
-    private static boolean record(Path cache, Path jar) throws IOException {
+    static boolean record(Path cache, Path jar, Class<?> trainingClass) throws IOException {
         FileTime jarTime = Files.getLastModifiedTime(jar);
         Path partialCache = Path.of(cache + "." + ProcessHandle.current().pid());
+        Path listFile = Path.of(partialCache + ".list");
         Path outputFile = Path.of(cache + ".log");
+        try {
+            boolean isTrained = runJava(
+                    jar,
+                    outputFile,
+                    "-XX:TieredStopAtLevel=1",
+                    "-XX:DumpLoadedClassList=" + listFile,
+                    trainingClass.getName());
+            if (isTrained) {
+                ClassList.appendUnusedCode(listFile, jar);
+            }
+            if (!isTrained
+                    || !runJava(
+                            jar,
+                            outputFile,
+                            "-Xshare:dump",
+                            "-XX:+AOTClassLinking",
+                            "-XX:SharedClassListFile=" + listFile,
+                            "-XX:SharedArchiveFile=" + partialCache)) {
+                LOG.warn("Nodes start without an AOT cache, because recording it failed; see {}", outputFile);
+                return false;
+            }
+            Files.setLastModifiedTime(partialCache, jarTime);
+            DurableFiles.sync(partialCache);
+            Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } finally {
+            Files.deleteIfExists(listFile);
+            Files.deleteIfExists(partialCache);
+        }
+    }
+
+    /** Returns whether the JVM has succeeded. */
+    private static boolean runJava(Path jar, Path outputFile, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(NodeCommandLine.JAVA));
         command.addAll(NodeCommandLine.COMMON_FLAGS);
-        command.addAll(List.of(
-                "-XX:ActiveProcessorCount=2",
-                "-XX:AOTCacheOutput=" + partialCache,
-                "-cp",
-                jar.toString(),
-                TrainingMain.class.getName()));
-        Process training = new ProcessBuilder(command)
+        command.addAll(List.of("-XX:ActiveProcessorCount=2", "-cp", jar.toString()));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())
                 .start();
-        if (training.onExit().join().exitValue() != 0) {
-            LOG.warn("Nodes start without an AOT cache, because recording it failed; see {}", outputFile);
-            Files.deleteIfExists(partialCache);
-            return false;
-        }
-        Files.setLastModifiedTime(partialCache, jarTime);
-        DurableFiles.sync(partialCache);
-        Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);
-        return true;
+        return process.onExit().join().exitValue() == 0;
     }
 }

@@ -140,15 +140,19 @@ public final class NodeCommandLine {
         if (cores <= 1 && !affordsC2) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=40");
         }
-        // C2 otherwise omits the branches that have not run yet. The first rule change or failover then discards the
+        // C2 otherwise omits the branches and catch blocks that have not run yet. The first rule change or failover
+        // then discards the
         // code of the busiest methods, and the node stalls in the interpreter just when it has extra work.
-        List<String> flags = new ArrayList<>(
-                List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-Dshunt.warmUpRounds=120"));
+        List<String> flags = new ArrayList<>(List.of(
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-XX:-ProfileExceptionHandlers",
+                "-Dshunt.warmUpRounds=120"));
         if (cores <= 1) {
             flags.addAll(List.of(
                     "-Dshunt.confinesC2=true",
                     "-XX:+UnlockDiagnosticVMOptions",
-                    // Recorded profiles would keep the other roles' methods in code that counts its calls.
+                    // The JVM otherwise refuses the AOT cache, whose profiling flags differ.
                     "-XX:-AOTReplayTraining",
                     // The real node's first queries bring other types, for which speculative code would be discarded.
                     "-XX:-UseTypeSpeculation",

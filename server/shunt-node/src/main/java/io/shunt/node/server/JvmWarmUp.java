@@ -28,6 +28,7 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
     @Override
     public void prepareToServeCold() throws IOException {
         CompilerDirectives.compileInBackground(member.role());
+        NodeClasses.initializeClasses();
     }
 
     @Override
@@ -35,6 +36,7 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
         if (ROUND_COUNT == 0) {
             return;
         }
+        NodeClasses.initializeClasses();
         synchronized (this) {
             if (CONFINES_C2 && !isCancelled) {
                 CompilerDirectives.beginWarmUp(member.role());

@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.LoggerFactory;
 
-/** The run from which the JVM records an AOT cache: what a node does before it listens, with a longer warm-up. */
+/** The run from which the JVM records an AOT cache: what a node does before it listens. */
 public final class TrainingMain {
-    private static final int WARM_UP_ROUND_COUNT = 100;
+    private static final int WARM_UP_ROUND_COUNT = 20;
 
     private TrainingMain() {}
 
@@ -25,6 +25,7 @@ public final class TrainingMain {
         Path directory = Files.createTempDirectory("shunt-training-");
         try {
             LogConfigurator.configureNode("training", directory.resolve("log"));
+            NodeClasses.initializeClasses();
             var nextPort = new AtomicInteger();
             ClusterConfig config = new ClusterSpec()
                     .setTls(true)
