@@ -133,6 +133,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return THREADS.getCurrentThreadCpuTime();
     }
 
+    @Override
+    public void consumeCpu(long cpuNanos) {
+        long endNanos = getCpuNanos() + cpuNanos;
+        while (getCpuNanos() < endNanos) {
+            Thread.onSpinWait();
+        }
+    }
+
     /**
      * Runs the tasks that were already submitted, closes every socket and drops the timers. A call from another thread
      * waits until that is done.

@@ -126,6 +126,7 @@ public final class SimulatedEventLoop implements EventLoop {
     }
 
     /** Keeps the loop busy for {@code cpuNanos} times the slowdown, and while the CPU limit stalls it. */
+    @Override
     public void consumeCpu(long cpuNanos) {
         consumedCpuNanos += cpuNanos;
         loopCpuNanos += cpuNanos;

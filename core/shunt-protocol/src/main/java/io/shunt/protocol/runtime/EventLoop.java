@@ -34,4 +34,7 @@ public interface EventLoop {
 
     /** Returns the CPU time of the loop's thread, which excludes the time that it waited for a core. Only the loop may call it. */
     long getCpuNanos();
+
+    /** Keeps the loop's thread busy until it has used {@code cpuNanos} of CPU time. */
+    void consumeCpu(long cpuNanos);
 }

@@ -45,4 +45,9 @@ public interface ForwardingEventLoop extends EventLoop {
     default long getCpuNanos() {
         return delegate().getCpuNanos();
     }
+
+    @Override
+    default void consumeCpu(long cpuNanos) {
+        delegate().consumeCpu(cpuNanos);
+    }
 }

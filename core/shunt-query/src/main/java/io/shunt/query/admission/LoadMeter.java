@@ -11,7 +11,7 @@ import io.shunt.query.cost.SchedulerConfig;
  * coordinators. See {@link CoordinatorRouting} for the scale.
  */
 public final class LoadMeter {
-    /** A slowed coordinator looks healthy as soon as its queries have left, so a high load fades slowly. */
+    /** A coordinator looks healthy as soon as its queries have left, so a high load fades slowly. */
     private static final double PEAK_MEMORY_NANOS = SECONDS.toNanos(2);
     /** Stalls for this share of the time count as a full load, because a slowed loop stalls long before it is full. */
     private static final double FULL_LOAD_STALL_SHARE = 0.3;
@@ -20,6 +20,7 @@ public final class LoadMeter {
 
     private final EventLoop loop;
     private final SchedulerConfig config;
+    private final CpuProbe cpuProbe;
     private final double memoryNanos;
     private long tickCpuNanos;
     private long stallEndNanos;
@@ -35,6 +36,7 @@ public final class LoadMeter {
         this.config = config;
         memoryNanos = config.memoryNanos / 2.0;
         this.loop = loop;
+        cpuProbe = new CpuProbe(loop);
     }
 
     /**
@@ -45,6 +47,7 @@ public final class LoadMeter {
         long cpuNanos = loop.getCpuNanos();
         long stallNanos = lateNanos - Math.max(2 * config.tickNanos, cpuNanos - tickCpuNanos);
         tickCpuNanos = cpuNanos;
+        cpuProbe.recordCpuTime(cpuNanos, loop.nanoTime());
         if (stallNanos > 0) {
             recordStall(stallNanos);
         }
@@ -56,6 +59,9 @@ public final class LoadMeter {
         boolean followsStall = nowNanos - stallNanos - stallEndNanos < config.maxBatchNanos;
         stallShare += (followsStall ? stallNanos : Math.min(stallNanos, config.maxBatchNanos)) / memoryNanos;
         stallEndNanos = nowNanos;
+        if (stallShare > FULL_LOAD_STALL_SHARE) {
+            cpuProbe.suspectStarvation();
+        }
     }
 
     /** Sets the load that stands for trouble outside the event loop, such as an unreachable catalog. */
@@ -81,7 +87,9 @@ public final class LoadMeter {
             double retainedShare = memoryNanos / (memoryNanos + elapsedNanos);
             busyShare = retainedShare * (busyShare + (loop.getBusyNanos() - sampledBusyNanos) / memoryNanos);
             stallShare *= retainedShare;
-            ownLoad = Math.min(MAX_LOAD, Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE));
+            ownLoad = cpuProbe.isStarved()
+                    ? MAX_LOAD
+                    : Math.min(MAX_LOAD, Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE));
             peakLoad = Math.max(ownLoad, peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS));
             sampledAtNanos = nowNanos;
             sampledBusyNanos = loop.getBusyNanos();

@@ -1,0 +1,89 @@
+package io.shunt.query.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.protocol.runtime.EventLoop;
+
+/**
+ * Tests whether a loop that has stalled can get the CPU time that its queries used to need. A slowed loop looks healthy as
+ * soon as its queries have left, and those that return to it would miss their deadlines. So it tops up its own CPU use
+ * instead, at intervals, until it gets enough. See journal/decisions/slow-coordinators.md.
+ */
+final class CpuProbe {
+    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(400);
+
+    /** The most CPU time that the probe uses between two polls for input. */
+    private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+
+    /** A loop passes with this part of its usual share, which an overload may have raised to the machine's limit. */
+    private static final double REQUIRED_PART = 0.6;
+
+    private static final double USUAL_SHARE_MEMORY_NANOS = SECONDS.toNanos(4);
+
+    /** The requirement fades, so that a machine that stays slower is tried again in the end. */
+    private static final double STARVED_MEMORY_NANOS = SECONDS.toNanos(300);
+
+    private enum State {
+        HEALTHY,
+        /** The first window is running. */
+        SUSPECT,
+        STARVED
+    }
+
+    private final EventLoop loop;
+    private State state = State.HEALTHY;
+
+    /** The loop's CPU time for each unit of elapsed time, while it was healthy. */
+    private double usualShare;
+
+    private long sampledAtNanos;
+    private long sampledCpuNanos;
+
+    CpuProbe(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    boolean isStarved() {
+        return state == State.STARVED;
+    }
+
+    /** Records the loop's total CPU time. */
+    void recordCpuTime(long cpuNanos, long nowNanos) {
+        if (state == State.HEALTHY) {
+            usualShare = (usualShare * USUAL_SHARE_MEMORY_NANOS + (cpuNanos - sampledCpuNanos))
+                    / (USUAL_SHARE_MEMORY_NANOS + (nowNanos - sampledAtNanos));
+        }
+        sampledAtNanos = nowNanos;
+        sampledCpuNanos = cpuNanos;
+    }
+
+    /** Starts to probe, unless it already does. */
+    void suspectStarvation() {
+        if (state == State.HEALTHY) {
+            state = State.SUSPECT;
+            startWindow();
+        }
+    }
+
+    private void startWindow() {
+        runSlice(loop.getCpuNanos() + (long) (REQUIRED_PART * usualShare * WINDOW_NANOS), loop.nanoTime());
+    }
+
+    private void runSlice(long requiredCpuNanos, long startNanos) {
+        long missingCpuNanos = requiredCpuNanos - loop.getCpuNanos();
+        if (loop.nanoTime() - startNanos > WINDOW_NANOS) {
+            state = State.STARVED;
+            usualShare *= 1 - (WINDOW_NANOS + RETRY_DELAY_NANOS) / STARVED_MEMORY_NANOS;
+            loop.schedule(RETRY_DELAY_NANOS, this::startWindow);
+        } else if (missingCpuNanos <= 0) {
+            recordCpuTime(loop.getCpuNanos(), loop.nanoTime());
+            state = State.HEALTHY;
+        } else {
+            loop.consumeCpu(Math.min(SLICE_NANOS, missingCpuNanos));
+            loop.execute(() -> runSlice(requiredCpuNanos, startNanos));
+        }
+    }
+}
