@@ -114,20 +114,18 @@ final class ExchangeSource {
             node = router.selectCoordinator(part, List.of(task), nowNanos);
         }
         if (node.isUsable() && !task.runsOnMachineOf(node)) {
-            movePart(task, node, peerName, nowNanos);
+            movePart(task, node, Trigger.HEALTH, "cannot reach the " + peerName, nowNanos);
         }
     }
 
-    private void movePart(PartTask task, NodeModel node, String peerName, long nowNanos) {
+    private void movePart(PartTask task, NodeModel node, Trigger trigger, String reason, long nowNanos) {
         Reoptimizer.Replaceable move = (revision, _) -> {
             moveCount++;
             history.addRevision(revision, task.history, 0, nowNanos);
             task.tracker.cancelTask(task, nowNanos);
             startTask(node, nowNanos);
         };
-        task.tracker
-                .getReoptimizer()
-                .replaceTask(move, Trigger.HEALTH, task.getNode() + " cannot reach the " + peerName, nowNanos);
+        task.tracker.getReoptimizer().replaceTask(move, trigger, task.getNode() + " " + reason, nowNanos);
     }
 
     private boolean hasLackedReplicas(NodeModel node) {
@@ -211,7 +209,17 @@ final class ExchangeSource {
             task.lackedReplicas = true;
             NodeModel node = selectCoordinator(nowNanos);
             if (node.isUsable() && !hasLackedReplicas(node)) {
-                movePart(task, node, "catalog", nowNanos);
+                movePart(task, node, Trigger.HEALTH, "cannot reach the catalog", nowNanos);
+                return;
+            }
+        }
+        if (failure.getCode().equals(ErrorCode.OVERLOADED.name())
+                && moveCount < MAX_PROMPT_MOVE_COUNT
+                && router.isOverloadLocal(task.getNode())) {
+            task.wasShed = true;
+            NodeModel node = selectCoordinator(nowNanos);
+            if (hasSpareCapacity(node) && !task.runsOnMachineOf(node)) {
+                movePart(task, node, Trigger.REJECTION, "is full", nowNanos);
                 return;
             }
         }

@@ -55,6 +55,12 @@ public final class PartRouter {
         return (isLost ? selectNode(home, group, List.of(), nowNanos) : home).getId();
     }
 
+    /** Returns whether {@code node} is full while most loops are not busy, so that moving its work overloads no other. */
+    boolean isOverloadLocal(NodeModel node) {
+        return node.getLoad().getUtilization() >= CoordinatorRouting.OVERLOAD
+                && assignments.getPeerLoad() < CoordinatorRouting.BUSY_LOAD;
+    }
+
     NodeModel selectCoordinator(PlanNode.Exchange.Part part, List<PartTask> earlierTasks, long nowNanos) {
         NodeModel home = tasks.getHealth().findNode(part.homeId());
         if (home != null && computePenalty(home, earlierTasks, nowNanos) == Penalty.NONE) {
@@ -103,7 +109,7 @@ public final class PartRouter {
             penalty = Penalty.STALLING;
         }
         for (PartTask task : earlierTasks) {
-            if (task.lackedReplicas && task.runsOnMachineOf(node)) {
+            if ((task.lackedReplicas || task.wasShed) && task.runsOnMachineOf(node)) {
                 penalty = penalty.combine(Penalty.FAILED);
             } else if (task.getNode().getMember().getRack() == node.getMember().getRack()) {
                 penalty = penalty.combine(Penalty.FAILED_RACK);

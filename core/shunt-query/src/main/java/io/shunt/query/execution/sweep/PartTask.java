@@ -31,6 +31,9 @@ public final class PartTask extends RemoteTask {
     /** The task's coordinator has reported that it cannot reach the replicas of the scans, or those of the catalog. */
     boolean lackedReplicas;
 
+    /** The task's coordinator has refused it, because its event loop is full. */
+    boolean wasShed;
+
     /** The task's coordinator has reported that its workers have dropped the rule version. */
     boolean lacksRuleVersion;
 
