@@ -61,6 +61,20 @@ class HomeCoordinatorTest {
         assertThat(report.windows().get("after").classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 
+    @Test
+    void queriesStayOffASlowedCoordinatorUntilItRecovers() {
+        Report report = simulate(Map.of(), /* reuseCacheMib= */ 16, Map.of(
+                "warmup_s", "4", "duration_s", "12", "cluster.coordinators", "5", "scans.rate_per_s", "2400",
+                "report_windows", """
+                [{"name": "slow", "at_s": 1, "for_s": 7}]""",
+                "faults", """
+                [{"kind": "slow_cpu", "target": {"role": "coordinator", "rack": 2}, "factor": 10, "at_s": 0, "for_s": 8}]"""));
+
+        Map<String, Report.ClassSummary> slow = report.windows().get("slow").classes();
+        assertThat(slow.values()).allMatch(summary -> summary.missed() == 0);
+        assertThat(slow.get("sweep").latencyMs().max()).isLessThan(100);
+    }
+
     private static Report simulate(Map<String, String> tuning, double reuseCacheMib, Map<String, String> overrides) {
         var scenario = new Scenario(
                 WorkloadParser.parse(WORKLOAD, overrides),

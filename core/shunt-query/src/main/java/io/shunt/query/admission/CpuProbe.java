@@ -18,8 +18,8 @@ final class CpuProbe {
     /** The most CPU time that the probe uses between two polls for input. */
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
-    /** A loop passes with this part of its usual share, which an overload may have raised to the machine's limit. */
-    private static final double REQUIRED_PART = 0.6;
+    /** This part of its usual share clears a loop of suspicion, because an overload raises that share to the machine's limit. */
+    private static final double FIRST_WINDOW_PART = 0.6;
 
     private static final double USUAL_SHARE_MEMORY_NANOS = SECONDS.toNanos(4);
 
@@ -69,7 +69,8 @@ final class CpuProbe {
     }
 
     private void startWindow() {
-        runSlice(loop.getCpuNanos() + (long) (REQUIRED_PART * usualShare * WINDOW_NANOS), loop.nanoTime());
+        double share = isStarved() ? usualShare : FIRST_WINDOW_PART * usualShare;
+        runSlice(loop.getCpuNanos() + (long) (share * WINDOW_NANOS), loop.nanoTime());
     }
 
     private void runSlice(long requiredCpuNanos, long startNanos) {
