@@ -63,11 +63,23 @@ class HomeCoordinatorTest {
 
     @Test
     void queriesStayOffASlowedCoordinatorUntilItRecovers() {
-        Report report = simulate(Map.of(), /* reuseCacheMib= */ 16, Map.of(
-                "warmup_s", "4", "duration_s", "12", "cluster.coordinators", "5", "scans.rate_per_s", "2400",
-                "report_windows", """
+        Report report = simulate(
+                Map.of(),
+                /* reuseCacheMib= */ 16,
+                Map.of(
+                        "warmup_s",
+                        "4",
+                        "duration_s",
+                        "12",
+                        "cluster.coordinators",
+                        "5",
+                        "scans.rate_per_s",
+                        "2400",
+                        "report_windows",
+                        """
                 [{"name": "slow", "at_s": 1, "for_s": 7}]""",
-                "faults", """
+                        "faults",
+                        """
                 [{"kind": "slow_cpu", "target": {"role": "coordinator", "rack": 2}, "factor": 10, "at_s": 0, "for_s": 8}]"""));
 
         Map<String, Report.ClassSummary> slow = report.windows().get("slow").classes();

@@ -1,0 +1,34 @@
+# Slowed coordinators and refused parts
+
+## Problem
+
+On [real machines](fleet-peak.md), the slow rack of `larkspur-peak` holds three coordinators. That of `peak-cell` holds none, so no earlier run had shown this.
+
+- Callers left a slowed coordinator within 100 ms. Without queries it then looked healthy, its reported load faded, and they returned. All three used 70 to 100% of their
+  reduced quota for the whole fault, and each return missed 100 to 300 screens.
+- A sweep has a part on each of the 50 coordinators, and one refused part ended it. At 40,000 scans/s, 39 of the 43 missed sweeps were such refusals.
+  A coordinator also refuses parts for a moment after each pause.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A longer fade, or a quarantine that doubles | Not built. Each trial with real queries costs about 100 screens. Five trials of three coordinators are five times the run's whole allowance |
+| The balancer publishes a list of avoided loops | Not built. It changes the clients, needs two timely reports from a loop that is stalling, and still has to decide when to try again |
+| **The coordinator tests itself** | `CpuProbe` replays its usual CPU use for 100 ms, twice a second, and it reports the highest load until that succeeds. Callers need no change |
+| A fixed share for that test | Not built. A coordinator with a low CPU limit, or on a crowded machine, would never pass |
+| **The root moves a refused part** | Only if its coordinator is full and the median one is not busy, so a general overload still costs one attempt |
+
+The probe sees a lack of CPU time. It does not see instructions that have become slower, for which the balancer's outliers remain.
+
+## Measurements
+
+Simulated: a third of `larkspur-peak` with 16 coordinators, 51,200 scans/s, its random faults, and one rack slowed tenfold for 10 s. Seeds 1 and 2, pooled.
+
+| Change, on top of the row above | Screens missed, of 716,128 | Sweeps missed, of 2,779 | Sweep p99, ms |
+| --- | --- | --- | --- |
+| Before | 338 | 36 | 378 |
+| The probe, passing at 60% of the usual share | 8 | 3 | 146 |
+| Refused parts move | 8 | 0 | 146 |
+
+The last eight followed a probe that passed wrongly, because 60% of the usual share was close to the slowed limit. A starved coordinator now needs the whole share.
