@@ -22,6 +22,10 @@ final class PrometheusText {
     static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private static final String BUCKET_SUFFIX = "_bucket";
+
+    /** Counters are integers, and Prometheus expects base units, so such a counter is exported in seconds. */
+    private static final String MICROSECONDS_SUFFIX = "_microseconds_total";
+
     private static final String BOUND_LABEL = "le=\"";
 
     private static final ResourceBundle HELP_TEXTS = ResourceBundle.getBundle("io.shunt.http.metrics", Locale.ROOT);
@@ -91,6 +95,9 @@ final class PrometheusText {
     }
 
     private static Sample parseSample(String key, String nodeLabels, double value) {
+        if (key.contains(MICROSECONDS_SUFFIX)) {
+            return parseSample(key.replace(MICROSECONDS_SUFFIX, "_seconds_total"), nodeLabels, value / 1e6);
+        }
         int braceIndex = key.indexOf('{');
         if (braceIndex < 0) {
             return new Sample(key, nodeLabels, null, value);

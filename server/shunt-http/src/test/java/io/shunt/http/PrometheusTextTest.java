@@ -47,6 +47,16 @@ class PrometheusTextTest {
                         """);
     }
 
+    @Test
+    void exportsMicrosecondsAsSeconds() {
+        FleetMetrics.Builder metrics = FleetMetrics.newBuilder();
+        metrics.addNodesBuilder().addValues(createMetric("screen_stage_microseconds_total{stage=\"a\"}", 2_500_000));
+
+        assertThat(PrometheusText.format(metrics.build(), false))
+                .startsWith("# HELP shunt_screen_stage_seconds_total ")
+                .endsWith("shunt_screen_stage_seconds_total{stage=\"a\"} 2.5\n");
+    }
+
     private static Metric createMetric(String name, double value) {
         return Metric.newBuilder().setName(name).setValue(value).build();
     }
