@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class FinalizeUpgradeTest {
     private static final int VERSION = ProtocolVersions.RELEASE.maxVersion();
 
-    private final TestCluster cluster = new TestCluster(3, 1);
+    private final TestCluster cluster = TestCluster.createUnfinalized(3, 1);
 
     @Test
     void clusterVersionReachesEveryNodeAndNeverFalls() {

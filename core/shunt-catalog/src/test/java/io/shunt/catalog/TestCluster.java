@@ -19,6 +19,7 @@ import io.shunt.catalog.scorer.ScorerAdoption;
 import io.shunt.catalog.witness.CatalogWitness;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
@@ -108,6 +109,11 @@ public final class TestCluster {
     }
 
     TestCluster(int replicaCount, int workerCount, int coordinatorCount, long seed) {
+        this(replicaCount, workerCount, coordinatorCount, seed, ProtocolVersions.RELEASE.maxVersion());
+    }
+
+    private TestCluster(int replicaCount, int workerCount, int coordinatorCount, long seed, int clusterVersion) {
+        clusterFile.setClusterVersion(clusterVersion);
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         addMembers("catalog", NodeRole.CATALOG, replicaCount);
@@ -117,6 +123,17 @@ public final class TestCluster {
         clusterFile.addAllGroups(ReplicaPlacement.createGroups(clusterFile.getMembersList()));
         clusterFile.getMembersList().forEach(member -> start(member.getId()));
         runUntil(() -> topologyById.values().stream().allMatch(topology -> topology.getEpoch() == 1));
+    }
+
+    /** Returns a cluster at the previous release's cluster version, until {@link #finalizeUpgrade}. */
+    static TestCluster createUnfinalized(int replicaCount, int workerCount) {
+        return new TestCluster(replicaCount, workerCount, 2, 1, ProtocolVersions.RELEASE.minVersion());
+    }
+
+    void finalizeUpgrade() {
+        callSuccessfully(CatalogRequest.newBuilder()
+                .setFinalizeUpgrade(ProtocolVersions.RELEASE.maxVersion())
+                .build());
     }
 
     /** Replaces the cluster by a new one whose only intake node is intake-0. */

@@ -11,6 +11,7 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanSource;
@@ -484,6 +485,7 @@ final class TestCluster {
 
     private static Topology createTopology() {
         ClusterState.Builder state = ClusterState.newBuilder()
+                .setClusterVersion(ProtocolVersions.RELEASE.maxVersion())
                 .addScorerNames("risk")
                 .setRetentionMillis(3_600_000)
                 .addTokens(TokenGrant.newBuilder()

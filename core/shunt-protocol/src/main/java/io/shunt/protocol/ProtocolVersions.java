@@ -12,7 +12,9 @@ public record ProtocolVersions(int minVersion, int maxVersion) {
     /** Release 0.4.0, the first that negotiates. */
     public static final int V0_4 = 5;
 
-    public static final ProtocolVersions RELEASE = new ProtocolVersions(V0_4, V0_4);
+    public static final int V0_5 = 6;
+
+    public static final ProtocolVersions RELEASE = new ProtocolVersions(V0_4, V0_5);
 
     /** Returns the highest version that {@code peer} supports too. */
     public OptionalInt negotiateVersion(ProtocolVersions peer) {
