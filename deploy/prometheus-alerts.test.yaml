@@ -88,3 +88,25 @@ tests:
     promql_expr_test:
       - {eval_time: 50m, expr: *firing}
       - {eval_time: 65m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntGroupsNotSpread"}', value: 1}]}
+
+  - name: A conflicted proposal pages until it is rejected, and an overdue one only if that lasts
+    interval: 1m
+    input_series:
+      - {series: 'shunt_proposals_conflicted{node="catalog-0"}', values: 0x4 1x4 0x20}
+      - {series: 'shunt_proposals_overdue{node="catalog-0"}', values: 0x11 1 0x4 1x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing}
+      - {eval_time: 5m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntProposalConflicted"}', value: 1}]}
+      - {eval_time: 12m, expr: *firing}
+      - {eval_time: 22m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntProposalOverdue"}', value: 1}]}
+
+  - name: An expiring token raises an alert, and so does the end of approval, for a day
+    interval: 1m
+    input_series:
+      - {series: 'shunt_tokens_expiring{node="catalog-0"}', values: 0x1449 1x10 0x1500}
+      - {series: 'shunt_approval_last_disabled_timestamp_seconds{node="catalog-0"}', values: 0x1499 90000x1500}
+    promql_expr_test:
+      - {eval_time: 1445m, expr: *firing}
+      - {eval_time: 1455m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntTokenExpiring"}', value: 1}]}
+      - {eval_time: 1501m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntApprovalTurnedOff"}', value: 1}]}
+      - {eval_time: 2945m, expr: *firing}

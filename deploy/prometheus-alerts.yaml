@@ -147,6 +147,31 @@ groups:
         annotations:
           summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. See Renew certificates in security.md."
 
+      - alert: ShuntTokenExpiring
+        expr: max(shunt_tokens_expiring) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} tokens expire soon, or have expired. Find them with shunt token list, replace them, and revoke them."
+
+      - alert: ShuntProposalConflicted
+        expr: max(shunt_proposals_conflicted) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} approved rule changes will not be applied, because they conflict. Run shunt rules proposals."
+
+      - alert: ShuntProposalOverdue
+        expr: max(shunt_proposals_overdue) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} rule changes are past their activate_at, and are not applied. Run shunt rules proposals."
+
+      - alert: ShuntApprovalTurnedOff
+        expr: max(shunt_approval_last_disabled_timestamp_seconds) > time() - 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "require_approval was turned off within the last day. shunt audit names the operator."
+
       - alert: ShuntWorkerNotScoring
         expr: shunt_scorers_missing == 1 or shunt_scorer_broken == 1
         for: 5m

@@ -64,6 +64,8 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The roofline of `larkspur`](decisions/roofline.md)
 - [Distributing and activating rule versions](decisions/rule-distribution.md)
 - [Bans that wait](decisions/staged-changes.md)
+- [Proposals and schedules](decisions/proposals.md)
+- [The audit trail, and tokens that expire](decisions/audit-trail.md)
 - [Importing spreadsheets without changing their meaning](decisions/rule-import.md)
 - [Changes that remove only the bans their author has seen](decisions/rule-change-bases.md)
 - [The rule index](decisions/rule-index.md)

@@ -6,6 +6,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.cli.bench.BenchCommand;
 import io.shunt.cli.bench.CapacityCommand;
 import io.shunt.cli.bench.ReportCommand;
+import io.shunt.cli.cluster.AuditCommand;
 import io.shunt.cli.cluster.CatalogCommand;
 import io.shunt.cli.cluster.ClusterCommand;
 import io.shunt.cli.cluster.NodeCommand;
@@ -61,6 +62,7 @@ public final class ShuntCommand {
             NodeCommand.class,
             StationCommand.class,
             TokenCommand.class,
+            AuditCommand.class,
             ScorersCommand.class,
             CatalogCommand.class,
             BenchCommand.class,

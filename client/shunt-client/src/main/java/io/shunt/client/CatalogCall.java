@@ -15,7 +15,7 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A request for the catalog. A rule change gets an idempotency key, which makes it safe to send more than once. */
+/** A request for the catalog. A change of the rules or of a proposal gets an idempotency key, which makes it safe to send more than once. */
 final class CatalogCall extends OrderedCall<CatalogResponse> {
     private final CatalogRequest catalogRequest;
     private final long deliveredVersion;
@@ -42,7 +42,7 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
 
     @Override
     boolean isIdempotent() {
-        return !isWrite() || catalogRequest.hasChangeRules();
+        return !isWrite() || CatalogCodec.findIdempotencyKey(catalogRequest) != null;
     }
 
     /** Another change can make this one valid before an earlier, delayed attempt reaches the catalog. */
@@ -51,8 +51,10 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
         return switch (code) {
             case INVALID_ARGUMENT, CONFIRMATION_REQUIRED -> false;
             case VERSION_CONFLICT ->
-                !catalogRequest.getChangeRules().getReplaceAll()
-                        || catalogRequest.getChangeRules().hasBaseVersion();
+                !CatalogCodec.getChangeOptions(catalogRequest).getReplaceAll()
+                        || CatalogCodec.getChangeOptions(catalogRequest).hasBaseVersion();
+            // require_approval may be turned off.
+            case PERMISSION_DENIED -> super.isRefusalFinal(code) && !catalogRequest.hasChangeRules();
             default -> super.isRefusalFinal(code);
         };
     }
@@ -72,16 +74,14 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
 
     @Override
     Request getRequest() {
-        if (!catalogRequest.hasChangeRules()
-                || !catalogRequest.getChangeRules().getIdempotencyKey().isEmpty()) {
+        if (!"".equals(CatalogCodec.findIdempotencyKey(catalogRequest))) {
             return super.getRequest();
         }
         if (keyedRequest == null) {
             RandomGenerator random = context.getLoop().random();
             Request.Builder request = super.getRequest().toBuilder();
-            request.getCatalogBuilder()
-                    .getChangeRulesBuilder()
-                    .setIdempotencyKey(new UUID(random.nextLong(), random.nextLong()).toString());
+            CatalogCodec.setIdempotencyKey(
+                    request.getCatalogBuilder(), new UUID(random.nextLong(), random.nextLong()).toString());
             keyedRequest = request.build();
         }
         return keyedRequest;
@@ -107,11 +107,11 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
     private void releaseResponse(CatalogResponse response) {
         VersionSequencer sequencer = context.getSequencer();
         result = response;
-        if (sequencer == null || !(readsActiveVersion() || catalogRequest.hasChangeRules())) {
+        if (sequencer == null || !(readsActiveVersion() || CatalogCodec.publishesRules(catalogRequest))) {
             deliver();
         } else if (getVersion(response) >= sequencer.getDeliveredVersion()) {
             releaseInOrder(sequencer, getVersion(response));
-        } else if (catalogRequest.hasChangeRules()) {
+        } else if (CatalogCodec.publishesRules(catalogRequest)) {
             // An acknowledgement names the version of its change, however old that is.
             deliver();
         } else if (catalogRequest.hasGetActiveVersion()) {

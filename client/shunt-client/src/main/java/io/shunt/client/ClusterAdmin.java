@@ -1,26 +1,38 @@
 package io.shunt.client;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.shunt.api.AuditPage;
 import io.shunt.api.ClusterStatus;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.UpgradeProgress;
+import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.ProposalCodec;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.GetAudit;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetStationClosed;
 import io.shunt.protocol.wire.StatusRequest;
+import io.shunt.protocol.wire.TokenGrant;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's calls of a {@link ShuntClient}. Each needs the role {@code operator}. */
 public final class ClusterAdmin {
@@ -55,6 +67,48 @@ public final class ClusterAdmin {
         ChangeSettings.Builder change = ChangeSettings.newBuilder().setAllowDataLoss(allowsDataLoss);
         valueByKey.forEach((key, value) -> change.addValuesBuilder().setKey(key).setValue(value));
         return changeTopology(CatalogRequest.newBuilder().setChangeSettings(change), timeout);
+    }
+
+    /**
+     * Reads a page of the audit trail, newest first. The role {@code analyst} suffices.
+     *
+     * @param cursor that of the previous page, or null for the newest events
+     * @param limit from 1 to 1,000
+     */
+    public CompletableFuture<AuditPage> readAuditTrail(@Nullable String cursor, int limit, Duration timeout) {
+        GetAudit.Builder request =
+                GetAudit.newBuilder().setCursor(requireNonNullElse(cursor, "")).setLimit(limit);
+        return CallFutures.mapResult(
+                wire.callCatalog(
+                        CatalogRequest.newBuilder().setGetAudit(request).build(), timeout),
+                ProposalCodec::decodeAuditPage);
+    }
+
+    /**
+     * Returns a new token. The cluster keeps only its hash.
+     *
+     * @param roles one or more of {@code controller}, {@code analyst}, {@code operator} and {@code monitor}
+     * @param expiresAt null for a token that is valid until its revocation
+     */
+    public CompletableFuture<String> createToken(
+            String name, List<String> roles, @Nullable Instant expiresAt, Duration timeout) {
+        String token = Tokens.generateToken();
+        TokenGrant.Builder grant = TokenGrant.newBuilder().setName(name).setTokenHash(Tokens.hashToken(token));
+        try {
+            roles.forEach(role -> grant.addRoles(Tokens.parseRole(role)));
+            if (expiresAt != null) {
+                grant.setExpiresAtMillis(ProposalCodec.encodeTime("expires_at", expiresAt));
+            }
+        } catch (ShuntException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        return CallFutures.mapResult(
+                changeTopology(CatalogCodec.encodeTokenCreation(grant.build()), timeout), _ -> token);
+    }
+
+    /** Revokes a token, on open connections too, and returns the topology epoch. */
+    public CompletableFuture<Long> revokeToken(String name, Duration timeout) {
+        return changeTopology(CatalogRequest.newBuilder().setRevokeToken(name), timeout);
     }
 
     /**

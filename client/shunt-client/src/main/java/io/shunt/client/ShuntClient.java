@@ -331,6 +331,11 @@ public final class ShuntClient implements AutoCloseable {
                         Duration.ofMillis(state.getRetentionMillis()))));
     }
 
+    /** Returns the calls for proposals, which share this client's connections. */
+    public ProposalClient getProposals() {
+        return new ProposalClient(this, engine);
+    }
+
     /** Returns the operator's calls, which share this client's connections. */
     public ClusterAdmin getAdmin() {
         return new ClusterAdmin(engine);

@@ -118,8 +118,15 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         boolean awaitsRestore = getStableTopology().getState().getLineage().getAwaitsRestore();
         List<TokenRole> permittedRoles = switch (request.getKindCase()) {
             case RESTORE_BACKUP_PAGE -> awaitsRestore ? grant.getRolesList() : List.of(TokenRole.OPERATOR);
-            case CHANGE_RULES, PREVIEW_CHANGE -> List.of(TokenRole.ANALYST);
-            case GET_RULES, GET_HISTORY, GET_DELTA -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
+            case SETTLE_PROPOSAL -> List.of();
+            case CHANGE_RULES,
+                    PREVIEW_CHANGE,
+                    PROPOSE_CHANGE,
+                    APPROVE_PROPOSAL,
+                    REJECT_PROPOSAL,
+                    LIST_PROPOSALS,
+                    GET_PROPOSAL -> List.of(TokenRole.ANALYST);
+            case GET_RULES, GET_HISTORY, GET_DELTA, GET_AUDIT -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
             case GET_ACTIVE_VERSION -> grant.getRolesList();
             default -> List.of(TokenRole.OPERATOR);
         };

@@ -12,6 +12,7 @@ import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.catalog.placement.PlannedChanges;
+import io.shunt.catalog.proposal.ProposalScheduler;
 import io.shunt.catalog.recovery.CatalogRecovery;
 import io.shunt.catalog.recovery.LostStateDetector;
 import io.shunt.catalog.witness.WitnessBarrier;
@@ -56,6 +57,7 @@ public final class CatalogReplica implements Component {
     private final WorkerRelay workerRelay;
     private final MatcherUpgrade matcherUpgrade;
     private final PlannedChanges plannedChanges;
+    private final ProposalScheduler proposalScheduler;
     private final SlowLeaderDetector slowLeaderDetector;
     private final CatalogRecovery recovery;
 
@@ -127,6 +129,7 @@ public final class CatalogReplica implements Component {
         workerRelay = new WorkerRelay(replica);
         matcherUpgrade = new MatcherUpgrade(replica);
         plannedChanges = new PlannedChanges(replica);
+        proposalScheduler = new ProposalScheduler(replica, requestServer::submitRequest);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
         subscribers = new Subscribers(context.loop(), this::announce);
         exchange = new TopologyExchange(context.loop());
@@ -138,6 +141,11 @@ public final class CatalogReplica implements Component {
                 "rule_version", () -> (double) stateMachine.getState().activeVersion());
         metrics.registerGauge(
                 "catalog_head_version", () -> (double) stateMachine.getState().headVersion());
+        metrics.registerGauge(
+                "approval_last_disabled_timestamp_seconds",
+                () -> stateMachine.getState().topology().getApprovalDisabledAtMillis() / 1_000.0);
+        metrics.registerGauge("tokens_expiring", () -> (double) TokenExpiry.countExpiringTokens(
+                stateMachine.getState().topology(), context.loop().wallTimeMillis()));
         log.attach(stateMachine, this::update);
     }
 
@@ -359,6 +367,7 @@ public final class CatalogReplica implements Component {
         activator.update();
         slowLeaderDetector.update();
         requestServer.update();
+        proposalScheduler.update();
         if (state.activeVersion() > tableVersion) {
             tableVersion = state.activeVersion();
             replica.background()

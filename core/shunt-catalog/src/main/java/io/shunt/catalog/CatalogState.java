@@ -4,11 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.audit.AuditEvents;
+import io.shunt.catalog.audit.AuditLog;
 import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.proposal.Proposals;
+import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.wire.AuditRecord;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.CatalogStateId;
@@ -47,13 +53,18 @@ public record CatalogState(
         ByteString topologyHash,
         RecentTopologyChanges recentChanges,
         long rejectedCommandCount,
-        boolean isSealed) {
+        boolean isSealed,
+        Proposals proposals,
+        AuditLog audit) {
     /**
      * Format 2 adds gaps between versions and between epochs, and format 3 a command's base state and discarded versions.
-     * Format 4 adds generations. Data in an
+     * Format 4 adds generations, and format 5 proposals and the audit trail. Data in an
      * earlier format is valid in each later one.
      */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
+
+    /** That of release 0.4.0. Commands keep it, because a release stops at the command that raises the cluster version beyond its own. */
+    private static final int PREVIOUS_FORMAT_VERSION = 4;
 
     /** Every version, by number and by request key. Thread-safe. */
     public static final class History {
@@ -133,11 +144,28 @@ public record CatalogState(
                 Sha256.hash(ByteString.EMPTY),
                 new RecentTopologyChanges(List.of()),
                 0,
-                false);
+                false,
+                Proposals.EMPTY,
+                AuditLog.EMPTY);
     }
 
     public static CatalogCommand.Builder createCommand() {
-        return CatalogCommand.newBuilder().setFormatVersion(FORMAT_VERSION);
+        return CatalogCommand.newBuilder().setFormatVersion(PREVIOUS_FORMAT_VERSION);
+    }
+
+    /** Returns the command with which the leader itself replaces {@code base}. It has no effect if another has taken its epoch. */
+    public static ByteString createTopologyCommand(ClusterState base, ClusterState next, long wallTimeMillis) {
+        return createCommand()
+                .setBaseState(identifyTopology(base))
+                .setTopology(next)
+                .setOrigin(AuditEvents.createOrigin(AuditEvents.CATALOG_ACTOR, wallTimeMillis))
+                .build()
+                .toByteString();
+    }
+
+    /** Returns the format of this state's snapshots and backups, which every member can read. */
+    public int getFormatVersion() {
+        return FeatureGate.V0_5.isOpen(topology) ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION;
     }
 
     public static void checkFormatVersion(int formatVersion) {
@@ -208,8 +236,7 @@ public record CatalogState(
         return getVersion(version).getInfo().getContentHash();
     }
 
-    @Nullable
-    StoredVersion findVersion(String requestKey) {
+    public @Nullable StoredVersion findVersion(String requestKey) {
         StoredVersion version = history.find(requestKey);
         return version != null && version.getInfo().getVersion() <= headVersion ? version : null;
     }
@@ -288,7 +315,9 @@ public record CatalogState(
                     topologyHash,
                     recentChanges,
                     rejectedCommandCount + 1,
-                    isSealed);
+                    isSealed,
+                    proposals,
+                    audit);
         }
         if (command.hasBaseHeadVersion() && command.getBaseHeadVersion() != headVersion) {
             return this;
@@ -316,7 +345,9 @@ public record CatalogState(
                 topologyHash,
                 recentChanges,
                 rejectedCommandCount,
-                isSealed);
+                isSealed,
+                proposals,
+                audit);
     }
 
     private CatalogState extend(CatalogCommand command) {
@@ -332,16 +363,38 @@ public record CatalogState(
             return this;
         }
         command.getVersionsList().forEach(history::append);
+        long nextHeadVersion =
+                hasVersions ? command.getVersionsList().getLast().getInfo().getVersion() : headVersion;
+        Proposals nextProposals =
+                command.hasRestoredProposals() ? Proposals.decode(command.getRestoredProposals()) : proposals;
+        AuditLog nextAudit = command.hasRestoredAudit() ? AuditLog.decode(command.getRestoredAudit()) : audit;
         return new CatalogState(
                 history,
-                hasVersions ? command.getVersionsList().getLast().getInfo().getVersion() : headVersion,
+                nextHeadVersion,
                 Math.max(activeVersion, command.getActivatedVersion()),
-                hasVersions ? command.getRestoring() : restoring,
+                command.getRestoring() || (restoring && !hasVersions),
                 command.hasTopology() ? command.getTopology() : topology,
                 command.hasTopology() ? identifyTopology(command.getTopology()).getTopologyHash() : topologyHash,
                 command.hasTopologyChange() ? recentChanges.append(command.getTopologyChange()) : recentChanges,
                 rejectedCommandCount,
-                command.hasTopology() && !command.getTopology().getGeneration().equals(topology.getGeneration()));
+                command.hasTopology() && !command.getTopology().getGeneration().equals(topology.getGeneration()),
+                command.hasProposal() ? nextProposals.put(command.getProposal()) : nextProposals,
+                // An approval precedes its version.
+                nextAudit.append(listAuditEvents(command), command.hasProposal() ? headVersion : nextHeadVersion));
+    }
+
+    private List<AuditRecord> listAuditEvents(CatalogCommand command) {
+        if (!command.hasTopology()) {
+            return List.of();
+        }
+        var events = new AuditEvents(topology, command.getTopology(), command.getOrigin());
+        if (command.hasProposal()) {
+            events.addProposalEvent(proposals.findProposal(command.getProposal().getId()), command.getProposal());
+        } else if (activeVersion == 0 && command.getActivatedVersion() > 0) {
+            events.addEvent("catalog_restored", "", "version=" + command.getActivatedVersion());
+        }
+        events.addTopologyEvents();
+        return events.getEvents();
     }
 
     /** Returns the state after {@code commands}, which may be uncommitted. It shares no history with this one. */
@@ -357,7 +410,9 @@ public record CatalogState(
                 topologyHash,
                 recentChanges,
                 rejectedCommandCount,
-                isSealed);
+                isSealed,
+                proposals,
+                audit);
         for (ByteString command : commands) {
             if (!command.isEmpty()) {
                 state = state.apply(CatalogCodec.parse(CatalogCommand.parser(), command));
@@ -368,15 +423,28 @@ public record CatalogState(
 
     /** Returns the first state of the generation that this sealed state names. */
     CatalogState createSealSeed() {
-        return createSeed(topology, recentChanges);
+        return createSeed(topology, recentChanges, audit);
     }
 
     /** Returns the first state of the recovered generation of {@code nextTopology}, with the versions of this one. */
-    public CatalogState createRecoverySeed(ClusterState nextTopology) {
-        return createSeed(nextTopology, RecentTopologyChanges.createAfterRecovery(nextTopology.getEpoch()));
+    public CatalogState createRecoverySeed(ClusterState nextTopology, long wallTimeMillis) {
+        var events = new AuditEvents(
+                topology, nextTopology, AuditEvents.createOrigin(Lineages.RECOVERY_AUTHOR, wallTimeMillis));
+        events.addEvent(
+                "catalog_recovered",
+                "",
+                "version=%d, forced=%b"
+                        .formatted(headVersion, nextTopology.getLineage().getIsForced()));
+        if (topology.getEpoch() > 0) {
+            events.addTopologyEvents();
+        }
+        return createSeed(
+                nextTopology,
+                RecentTopologyChanges.createAfterRecovery(nextTopology.getEpoch()),
+                audit.append(events.getEvents(), headVersion));
     }
 
-    private CatalogState createSeed(ClusterState nextTopology, RecentTopologyChanges changes) {
+    private CatalogState createSeed(ClusterState nextTopology, RecentTopologyChanges changes, AuditLog nextAudit) {
         return new CatalogState(
                 history,
                 headVersion,
@@ -386,6 +454,8 @@ public record CatalogState(
                 identifyTopology(nextTopology).getTopologyHash(),
                 changes,
                 0,
-                false);
+                false,
+                proposals,
+                nextAudit);
     }
 }

@@ -1,11 +1,15 @@
 package io.shunt.catalog;
 
 import com.google.protobuf.ByteString;
+import io.shunt.catalog.audit.AuditLog;
+import io.shunt.catalog.proposal.Proposals;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CompiledDelta;
+import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.ProposalRecords;
 import io.shunt.protocol.wire.SnapshotHeader;
 import io.shunt.protocol.wire.StagedCommit;
 import io.shunt.protocol.wire.StoredVersion;
@@ -100,8 +104,13 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
     }
 
     static List<ByteString> encodeSnapshot(CatalogState snapshot) {
-        ByteString header = SnapshotHeader.newBuilder()
-                .setFormatVersion(CatalogState.FORMAT_VERSION)
+        List<ProposalRecord> proposals = snapshot.proposals().records();
+        SnapshotHeader.Builder builder = SnapshotHeader.newBuilder();
+        proposals.forEach(proposal -> builder.addProposals(proposal.toBuilder().clearDelta()));
+        if (!snapshot.audit().records().isEmpty()) {
+            builder.setAudit(snapshot.audit().encode());
+        }
+        ByteString header = builder.setFormatVersion(snapshot.getFormatVersion())
                 .setTopology(snapshot.topology())
                 .setActiveVersion(snapshot.activeVersion())
                 .setRestoring(snapshot.restoring())
@@ -118,13 +127,16 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 if (index == 0) {
                     return header;
                 }
+                if (index > 2 * versions.size()) {
+                    return proposals.get(index - 2 * versions.size() - 1).getDelta();
+                }
                 StoredVersion version = versions.get((index - 1) / 2);
                 return index % 2 == 1 ? version.toBuilder().clearDelta().build().toByteString() : version.getDelta();
             }
 
             @Override
             public int size() {
-                return 2 * versions.size() + 1;
+                return 2 * versions.size() + 1 + proposals.size();
             }
         };
     }
@@ -140,7 +152,12 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         ProtocolVersions.RELEASE.checkClusterVersion(header.getTopology().getClusterVersion());
         CatalogState.History history = new CatalogState.History();
         long headVersion = 0;
-        for (int index = 1; index < records.size(); index += 2) {
+        int firstProposalIndex = records.size() - header.getProposalsCount();
+        ProposalRecords.Builder proposals = ProposalRecords.newBuilder().addAllProposals(header.getProposalsList());
+        for (int index = 0; index < header.getProposalsCount(); index++) {
+            proposals.getProposalsBuilder(index).setDelta(records.get(firstProposalIndex + index));
+        }
+        for (int index = 1; index < firstProposalIndex; index += 2) {
             StoredVersion version = CatalogCodec.parse(StoredVersion.parser(), records.get(index));
             StoredVersion held = state.history().get(version.getInfo().getVersion());
             // Reading a record copies it, and the heap cannot hold the history twice.
@@ -161,7 +178,9 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
                 CatalogState.identifyTopology(header.getTopology()).getTopologyHash(),
                 new RecentTopologyChanges(header.getRecentTopologyChangesList()),
                 header.getRejectedCommandCount(),
-                header.getIsSealed()));
+                header.getIsSealed(),
+                Proposals.decode(proposals.build()),
+                AuditLog.decode(header.getAudit())));
     }
 
     private void publish(CatalogState newState) {

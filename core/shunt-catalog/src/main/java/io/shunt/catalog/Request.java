@@ -1,10 +1,14 @@
 package io.shunt.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.shunt.catalog.history.ChangeCache;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.StagedChange;
 import io.shunt.protocol.codec.CanonicalEncoding;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;
@@ -52,11 +56,8 @@ public final class Request {
         return forwarded.getRequest();
     }
 
-    /** Returns the options of a rule change, or of its preview. */
     public ChangeRules getChangeOptions() {
-        return getHeader().hasPreviewChange()
-                ? getHeader().getPreviewChange()
-                : getHeader().getChangeRules();
+        return CatalogCodec.getChangeOptions(getHeader());
     }
 
     public ByteString getPayload() {
@@ -72,9 +73,9 @@ public final class Request {
         return stagedChanges;
     }
 
-    /** Returns the key under which a rule change takes effect at most once. */
+    /** Returns the key under which a change of the rules or of a proposal takes effect at most once. */
     public String getKey() {
-        String idempotencyKey = getChangeOptions().getIdempotencyKey();
+        String idempotencyKey = requireNonNullElse(CatalogCodec.findIdempotencyKey(getHeader()), "");
         return idempotencyKey.isEmpty() ? "request:" + getId() : "client:" + idempotencyKey;
     }
 
@@ -85,7 +86,12 @@ public final class Request {
                     .clearBaseVersion()
                     .clearAllowMassDelete()
                     .build();
-            contentHash = ContentHashes.extend(Sha256.hash(CanonicalEncoding.encode(content)), payload);
+            Message header = getHeader().hasProposeChange()
+                    ? getHeader().getProposeChange().toBuilder()
+                            .setChange(content)
+                            .build()
+                    : content;
+            contentHash = ContentHashes.extend(Sha256.hash(CanonicalEncoding.encode(header)), payload);
         }
         return contentHash;
     }

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.audit.AuditEvents;
+import io.shunt.catalog.audit.AuditPages;
+import io.shunt.catalog.backup.BackupSections;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.catalog.backup.DeletionMasks;
 import io.shunt.catalog.history.ChangeCache;
@@ -13,6 +16,8 @@ import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.placement.PlannedChanges;
+import io.shunt.catalog.proposal.ProposalEvaluator;
+import io.shunt.catalog.proposal.ProposalViews;
 import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.Topology;
@@ -27,8 +32,10 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangePreview;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.ProposalRecord;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TopologyChangeRecord;
@@ -83,7 +90,21 @@ final class RequestEvaluator {
                 throw new ShuntException(ErrorCode.PERMISSION_DENIED, FirstTopology.AWAITS_RESTORE_MESSAGE);
             }
             UnknownFields.checkAllFields(header);
+            RequestGates.checkRequest(header, state.topology());
             return switch (header.getKindCase()) {
+                case PROPOSE_CHANGE, APPROVE_PROPOSAL, REJECT_PROPOSAL, SETTLE_PROPOSAL ->
+                    changeProposal(state, request);
+                case LIST_PROPOSALS ->
+                    respond(CatalogResponse.newBuilder()
+                            .setPayload(ProposalViews.listProposals(
+                                            state, header.getListProposals(), request.getPinnedVersion())
+                                    .toByteString()));
+                case GET_PROPOSAL ->
+                    respond(ProposalViews.getProposal(state, header.getGetProposal(), request.getPinnedVersion()));
+                case GET_AUDIT ->
+                    respond(CatalogResponse.newBuilder()
+                            .setPayload(AuditPages.createPage(state, header.getGetAudit(), request.getPinnedVersion())
+                                    .toByteString()));
                 case CHANGE_RULES -> changeRules(state, request);
                 case PREVIEW_CHANGE -> respond(previewChange(state, request));
                 case GET_RULES -> respond(getRules(state, header.getGetRules(), request.getPinnedVersion()));
@@ -106,6 +127,7 @@ final class RequestEvaluator {
                         SET_STATION_CLOSED,
                         START_REBALANCE,
                         CREATE_TOKEN,
+                        CREATE_EXPIRING_TOKEN,
                         REVOKE_TOKEN,
                         ACCEPT_LOSS,
                         CHANGE_SETTINGS,
@@ -132,21 +154,14 @@ final class RequestEvaluator {
     private Decision changeRules(CatalogState state, Request request) {
         StoredVersion original = state.findVersion(request.getKey());
         if (original == null || state.restoring()) {
-            RuleChanges.Evaluation evaluation = evaluateChange(state, request);
-            if (!evaluation.refusals().isEmpty()) {
-                throw Failures.toException(evaluation.refusals().getFirst());
+            if (state.topology().getRequireApproval()) {
+                throw new ShuntException(
+                        ErrorCode.PERMISSION_DENIED,
+                        "require_approval=true, so the change needs a proposal (POST /v1/rules/proposals), which another token approves");
             }
-            CatalogCommand.Builder command = evaluation.command().toBuilder();
-            StoredVersion version = command.getVersions(0);
-            limits.checkChange(state.history(), version);
-            List<StagedChange> staged = request.getStagedChanges();
-            if (!staged.isEmpty() && staged.getLast().leadsTo(state, version)) {
-                command.setStagedCommit(staged.getLast().describeCommit(version));
-            } else if (staged.size() < MAX_STAGING_COUNT && StagedChange.needsStaging(state, evaluation.command())) {
-                Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash());
-                return new Decision.Stage(StagedChange.create(state, evaluation.command()));
-            }
-            return append(state, request, command);
+            CatalogCommand command = evaluateChange(state, request).requireCommand();
+            limits.checkChange(state.history(), command.getVersions(0));
+            return publishVersion(state, request, command);
         }
         long version = original.getInfo().getVersion();
         if (!original.getRequestHash().equals(request.getContentHash())) {
@@ -154,6 +169,32 @@ final class RequestEvaluator {
                     .formatted(request.getHeader().getChangeRules().getIdempotencyKey(), version));
         }
         return respond(CatalogResponse.newBuilder().setVersion(version));
+    }
+
+    private Decision changeProposal(CatalogState state, Request request) {
+        return switch (new ProposalEvaluator(state, table, limits, request, clock.wallTimeMillis()).evaluateRequest()) {
+            case ProposalEvaluator.Pending(CatalogCommand command) ->
+                command.getVersionsCount() > 0
+                        ? publishVersion(state, request, command)
+                        : append(state, request, command.toBuilder());
+            case ProposalEvaluator.Finished(ProposalRecord proposal) ->
+                respond(CatalogResponse.newBuilder()
+                        .setVersion(proposal.getVersion())
+                        .setProposal(proposal.toBuilder().clearDelta()));
+        };
+    }
+
+    private Decision publishVersion(CatalogState state, Request request, CatalogCommand evaluated) {
+        CatalogCommand.Builder command = evaluated.toBuilder();
+        StoredVersion version = command.getVersions(0);
+        List<StagedChange> staged = request.getStagedChanges();
+        if (!staged.isEmpty() && staged.getLast().leadsTo(state, version)) {
+            command.setStagedCommit(staged.getLast().describeCommit(version));
+        } else if (staged.size() < MAX_STAGING_COUNT && StagedChange.needsStaging(state, evaluated)) {
+            checkToken(state, request);
+            return new Decision.Stage(StagedChange.create(state, evaluated));
+        }
+        return append(state, request, command);
     }
 
     private CatalogResponse.Builder previewChange(CatalogState state, Request request) {
@@ -208,10 +249,27 @@ final class RequestEvaluator {
                                     request.getBaseEpoch(), TopologyChanges.formatMemberSubject(member.getId())));
         }
         ClusterState topology = PlannedChanges.deferChanges(
-                state.topology(), TopologyChanges.apply(state.topology(), request.getHeader()));
+                state.topology(),
+                TopologyChanges.apply(
+                        state.topology(), TokenExpiry.addCreationTime(request.getHeader(), clock.wallTimeMillis())));
+        SecondOperator.checkOperatorCount(topology);
+        String guardedChange = SecondOperator.describeGuardedChange(state.topology(), topology);
+        if (guardedChange != null) {
+            topology =
+                    SecondOperator.confirmRequest(topology, guardedChange, request.getAuthor(), clock.wallTimeMillis());
+            if (topology == null) {
+                return append(
+                        state,
+                        request,
+                        CatalogState.createCommand()
+                                .setTopology(SecondOperator.addRequest(
+                                        state.topology(), guardedChange, request.getAuthor(), clock.wallTimeMillis())));
+            }
+        }
         topology = RemovedCoordinators.recordRemoval(
                 state.topology(), topology, request.getHeader(), clock.wallTimeMillis());
         topology = SettingChanges.recordRetentionIncrease(state.topology(), topology, clock.wallTimeMillis());
+        topology = SettingChanges.recordEndOfApproval(state.topology(), topology, clock.wallTimeMillis());
         List<String> replicaIds = CatalogMessages.getReplicaIds(new Topology(topology));
         if (!replicaIds.equals(CatalogMessages.getReplicaIds(new Topology(state.topology())))) {
             checkMajorityRuns.accept(replicaIds);
@@ -266,7 +324,7 @@ final class RequestEvaluator {
                 request.getHeader().getRestoreBackupPage(),
                 DeletionMasks.expandPage(CatalogCodec.parse(BackupPage.parser(), request.getPayload()), state, table),
                 clock.wallTimeMillis());
-        return command.getVersionsCount() > 0
+        return command.getVersionsCount() > 0 || command.hasRestoredAudit() || command.hasRestoredProposals()
                 ? append(state, request, command)
                 : respond(CatalogResponse.newBuilder().setVersion(state.activeVersion()));
     }
@@ -310,7 +368,12 @@ final class RequestEvaluator {
 
     private CatalogResponse.Builder getBackupPage(CatalogState state, Request request) {
         checkHasVersion(state, request.getPinnedVersion());
-        long afterVersion = request.getHeader().getGetBackupPage().getAfterVersion();
+        GetBackupPage selection = request.getHeader().getGetBackupPage();
+        if (selection.getSectionCase() != GetBackupPage.SectionCase.SECTION_NOT_SET) {
+            return CatalogResponse.newBuilder()
+                    .setPayload(BackupSections.createPage(state, selection).toByteString());
+        }
+        long afterVersion = selection.getAfterVersion();
         BackupPage page = DeletionMasks.shrinkPage(
                 Backups.createPage(state, afterVersion, request.getPinnedVersion()), state, table);
         return CatalogResponse.newBuilder()
@@ -324,13 +387,23 @@ final class RequestEvaluator {
         }
     }
 
+    /** The leader's own request has no token. */
+    private void checkToken(CatalogState state, Request request) {
+        if (!request.getHeader().hasSettleProposal()) {
+            Tokens.checkNotExpired(Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash()), clock);
+        }
+    }
+
     private static Decision respond(CatalogResponse.Builder response) {
         return new Decision.Respond(response.build());
     }
 
     /** The base epoch voids the command if a revocation precedes it in the log. */
-    private static Decision append(CatalogState state, Request request, CatalogCommand.Builder command) {
-        Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash());
+    private Decision append(CatalogState state, Request request, CatalogCommand.Builder command) {
+        checkToken(state, request);
+        if (command.hasTopology()) {
+            command.setOrigin(AuditEvents.createOrigin(request.getAuthor(), clock.wallTimeMillis()));
+        }
         return new Decision.Append(command.setBaseEpoch(state.topology().getEpoch())
                 .setBaseState(state.getId())
                 .build()

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.pin.QuorumPinner;
 import io.shunt.protocol.Pin;
@@ -154,6 +155,12 @@ final class RequestForwarder {
                 finish(CatalogResponse.newBuilder()
                         .setFailure(Failures.fromException(Tokens.createUnknownTokenError()))
                         .build());
+                return;
+            }
+            try {
+                RequestGates.checkRequest(request, pin.topology().getState());
+            } catch (ShuntException e) {
+                finish(createFailure(e.getCode(), e.getMessage()));
                 return;
             }
             if (request.hasGetActiveVersion()) {

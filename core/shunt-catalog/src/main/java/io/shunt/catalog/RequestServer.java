@@ -7,10 +7,12 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.catalog.RequestEvaluator.Decision;
+import io.shunt.catalog.audit.AuditEvents;
 import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.StagedChange;
+import io.shunt.catalog.proposal.ProposalEvaluator;
 import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
@@ -22,6 +24,7 @@ import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ForwardedReply;
 import io.shunt.protocol.wire.ForwardedRequest;
+import io.shunt.protocol.wire.ProposalRecord;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -91,7 +94,14 @@ final class RequestServer {
 
     private static final class Call {
         final ForwardedRequest forwarded;
+
+        /** Null for the leader's own request. */
+        @Nullable
         Peer coordinator;
+
+        /** Runs once, with whether the request succeeded. */
+        Consumer<Boolean> onFinished = _ -> {};
+
         long polledNanos;
 
         /** Held until {@link #awaitedVersion} is active. */
@@ -104,7 +114,7 @@ final class RequestServer {
         /** The response is also held until most witnesses have recorded this epoch. */
         long awaitedEpoch;
 
-        Call(ForwardedRequest forwarded, Peer coordinator) {
+        Call(ForwardedRequest forwarded, @Nullable Peer coordinator) {
             this.forwarded = forwarded;
             this.coordinator = coordinator;
         }
@@ -118,6 +128,8 @@ final class RequestServer {
             CatalogRequest header = request.getHeader();
             return header.hasGetRules()
                     || header.hasPreviewChange()
+                    || header.hasGetProposal()
+                    || header.hasGetAudit()
                     || header.hasGetBackupPage()
                     || header.getGetDelta().getMaxBytes() >= Limits.MAX_REQUEST_BYTES;
         }
@@ -167,8 +179,22 @@ final class RequestServer {
         }
         sendReply(coordinator, reply.build());
         if (isAccepted) {
-            accept(new Call(forwarded, coordinator));
+            accept(new Call(forwarded, coordinator), coordinator);
         }
+    }
+
+    /** Serves a write of the leader itself, which has no payload. {@code onFinished} runs once, with whether it succeeded. */
+    void submitRequest(CatalogRequest header, Consumer<Boolean> onFinished) {
+        ForwardedRequest forwarded = ForwardedRequest.newBuilder()
+                .setId(replica.getLoop().random().nextLong())
+                .setRequest(header)
+                .setAuthor(AuditEvents.CATALOG_ACTOR)
+                .build();
+        var call = new Call(forwarded, null);
+        call.onFinished = onFinished;
+        unfinishedCallById.put(forwarded.getId(), call);
+        writeQueue.add(new Write(call, new Request(forwarded, ByteString.EMPTY)));
+        update();
     }
 
     /** Called after each change of the state or of the leader. */
@@ -204,9 +230,11 @@ final class RequestServer {
         CatalogState state = replica.getState();
         boolean canPublish = state.getPublishedVersion() - state.activeVersion() < MAX_PENDING_VERSION_COUNT;
         Write next = writeQueue.stream()
-                .filter(write -> CatalogCodec.isTopologyChange(write.request().getHeader())
-                        ? canChangeTopology(write.request())
-                        : canPublish)
+                .filter(write -> switch (write.request().getHeader().getKindCase()) {
+                    case CHANGE_RULES, RESTORE_BACKUP_PAGE -> canPublish;
+                    case APPROVE_PROPOSAL, SETTLE_PROPOSAL -> canPublish && canChangeTopology(write.request());
+                    default -> canChangeTopology(write.request());
+                })
                 .findFirst()
                 .orElse(null);
         if (next != null) {
@@ -264,7 +292,7 @@ final class RequestServer {
                 && payloadBytes + forwarded.getPayload().getSize() <= Limits.MAX_REQUEST_BYTES;
     }
 
-    private void accept(Call call) {
+    private void accept(Call call, Peer coordinator) {
         unfinishedCallById.put(call.forwarded.getId(), call);
         Consumer<ByteString> onPayload = payload -> {
             Request request = new Request(call.forwarded, payload);
@@ -277,7 +305,7 @@ final class RequestServer {
                 startRead();
             }
         };
-        replica.blobs().download(call.coordinator, call.forwarded.getPayload(), onPayload, () -> forget(call));
+        replica.blobs().download(coordinator, call.forwarded.getPayload(), onPayload, () -> forget(call));
     }
 
     private void startRead() {
@@ -335,13 +363,20 @@ final class RequestServer {
     }
 
     private @Nullable Write findOvertakingWrite(Write large) {
-        long maxBytes = large.request().getPayload().size() / MIN_OVERTAKING_SIZE_RATIO;
+        long maxBytes = getChangeBytes(large) / MIN_OVERTAKING_SIZE_RATIO;
         return compileQueue.stream()
                 .filter(write -> large.call().overtakenCount < MAX_OVERTAKEN_COUNT
                         && !write.equals(large)
-                        && write.request().getPayload().size() <= maxBytes)
+                        && getChangeBytes(write) <= maxBytes)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private int getChangeBytes(Write write) {
+        ProposalRecord proposal = replica.getState()
+                .proposals()
+                .findProposal(ProposalEvaluator.getProposalId(write.request().getHeader()));
+        return (proposal == null ? write.request().getPayload() : proposal.getDelta()).size();
     }
 
     /** An interrupted change keeps its position, and the rules that it has compiled. */
@@ -361,7 +396,7 @@ final class RequestServer {
     }
 
     private boolean isAbandoned(Call call) {
-        return replica.getLoop().nanoTime() - call.polledNanos > POLL_TIMEOUT_NANOS;
+        return call.coordinator != null && replica.getLoop().nanoTime() - call.polledNanos > POLL_TIMEOUT_NANOS;
     }
 
     /**
@@ -384,7 +419,8 @@ final class RequestServer {
                 when response.hasFailure() && !hasAppended -> append(write, ByteString.EMPTY);
                 case Decision.Respond(CatalogResponse response) -> {
                     write.call().heldResponse = response;
-                    write.call().awaitedVersion = getAwaitedVersion(response);
+                    write.call().awaitedVersion =
+                            getAwaitedVersion(write.request().getHeader(), response);
                     if (!response.hasFailure()) {
                         awaitBarrier(write.call(), response);
                     }
@@ -420,11 +456,15 @@ final class RequestServer {
         }
     }
 
-    /** After a conflict, the caller's next read must return the active version. */
-    private long getAwaitedVersion(CatalogResponse response) {
-        return response.getFailure().getCode().equals(ErrorCode.VERSION_CONFLICT.name())
-                ? replica.getState().activeVersion()
-                : response.getVersion();
+    /** After a conflict, the caller's next read must return the active version, or that of a proposal. A new proposal's base must be readable. */
+    private long getAwaitedVersion(CatalogRequest request, CatalogResponse response) {
+        CatalogState state = replica.getState();
+        if (response.getFailure().getCode().equals(ErrorCode.VERSION_CONFLICT.name())) {
+            return CatalogCodec.changesProposal(request) ? state.getPublishedVersion() : state.activeVersion();
+        }
+        // A recovery may have lost the version that a proposal names.
+        long version = Math.max(response.getVersion(), response.getProposal().getBaseVersion());
+        return response.hasProposal() && !state.hasVersion(version) ? 0 : version;
     }
 
     private void append(Write write, ByteString command) {
@@ -453,8 +493,13 @@ final class RequestServer {
     }
 
     private void finish(Call call, CatalogResponse response) {
-        forget(call);
         long id = call.forwarded.getId();
+        unfinishedCallById.remove(id, call);
+        Peer coordinator = call.coordinator;
+        if (coordinator == null) {
+            call.onFinished.accept(!response.hasFailure());
+            return;
+        }
         ForwardedReply.Builder builder = ForwardedReply.newBuilder()
                 .setId(id)
                 .setResponse(response.toBuilder().clearPayload())
@@ -465,7 +510,7 @@ final class RequestServer {
             replyById.put(id, builder.build());
             replica.getLoop().schedule(RESPONSE_LIFETIME_NANOS, () -> replyById.remove(id));
         }
-        sendReply(call.coordinator, builder.build());
+        sendReply(coordinator, builder.build());
     }
 
     private boolean isUnfinished(Call call) {
@@ -473,7 +518,9 @@ final class RequestServer {
     }
 
     private void forget(Call call) {
-        unfinishedCallById.remove(call.forwarded.getId(), call);
+        if (unfinishedCallById.remove(call.forwarded.getId(), call)) {
+            call.onFinished.accept(false);
+        }
     }
 
     private static void sendReply(Peer coordinator, ForwardedReply reply) {

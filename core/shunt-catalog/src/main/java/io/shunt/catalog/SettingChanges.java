@@ -53,6 +53,13 @@ final class SettingChanges {
         }
     }
 
+    /** Returns {@code next} with the time, if it turns {@code require_approval} off. */
+    static ClusterState recordEndOfApproval(ClusterState previous, ClusterState next, long wallTimeMillis) {
+        return previous.getRequireApproval() && !next.getRequireApproval()
+                ? next.toBuilder().setApprovalDisabledAtMillis(wallTimeMillis).build()
+                : next;
+    }
+
     /** Returns {@code next} with a record of what has expired, if its retention exceeds that of {@code previous}. */
     static ClusterState recordRetentionIncrease(ClusterState previous, ClusterState next, long wallTimeMillis) {
         long retentionMillis = previous.getRetentionMillis();

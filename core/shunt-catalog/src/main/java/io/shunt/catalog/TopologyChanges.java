@@ -8,6 +8,7 @@ import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -64,7 +65,7 @@ public final class TopologyChanges {
             case SET_STATION_CLOSED ->
                 PlacementChanges.setStationClosed(changes.topology, request.getSetStationClosed());
             case START_REBALANCE -> changes.topology.setRebalancing(true);
-            case CREATE_TOKEN -> changes.createToken(request.getCreateToken());
+            case CREATE_TOKEN, CREATE_EXPIRING_TOKEN -> changes.createToken(CatalogCodec.getCreatedToken(request));
             case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
             case FINALIZE_UPGRADE -> changes.raiseClusterVersion(request.getFinalizeUpgrade());
@@ -94,7 +95,8 @@ public final class TopologyChanges {
             case SET_STATION_CLOSED ->
                 List.of("station " + request.getSetStationClosed().getStation());
             case START_REBALANCE -> List.of();
-            case CREATE_TOKEN -> List.of("token " + request.getCreateToken().getName());
+            case CREATE_TOKEN, CREATE_EXPIRING_TOKEN ->
+                List.of("token " + CatalogCodec.getCreatedToken(request).getName());
             case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
             case CHANGE_SETTINGS ->
                 request.getChangeSettings().getValuesList().stream()
@@ -318,8 +320,8 @@ public final class TopologyChanges {
                 .toList();
         check(remaining.size() < topology.getTokensCount(), "no token has name='%s'", name);
         check(
-                remaining.stream().anyMatch(grant -> grant.getRolesList().contains(TokenRole.OPERATOR)),
-                "name='%s' is the last operator token; create another first",
+                remaining.stream().anyMatch(Tokens::isPermanentOperator),
+                "name='%s' is the last operator token that does not expire; create another first",
                 name);
         RevokedTokens.revoke(topology, grant -> grant.getName().equals(name));
     }

@@ -158,6 +158,8 @@ class CompiledSizesTest {
                 state.topologyHash(),
                 state.recentChanges(),
                 0,
-                false);
+                false,
+                state.proposals(),
+                state.audit());
     }
 }

@@ -39,7 +39,15 @@ class SettingChangesTest {
                 ErrorCode.CONFIRMATION_REQUIRED,
                 "--allow-data-loss");
         assertThat(ClusterSetting.formatValues(pinState()))
-                .isEqualTo(Map.of("retention_s", "86400", "repair_after_s", "300"));
+                .isEqualTo(Map.of(
+                        "retention_s",
+                        "86400",
+                        "repair_after_s",
+                        "300",
+                        "require_approval",
+                        "false",
+                        "require_second_operator",
+                        "false"));
 
         cluster.callSuccessfully(createChange(true, "retention_s=1.5"));
         assertThat(pinState().getRetentionMillis()).isEqualTo(1_500);
@@ -79,7 +87,7 @@ class SettingChangesTest {
             retention_s=1h                      | expected 1 to 31622400 seconds
             repair_after_s=-1                   | expected 0 to 31622400 seconds
             repair_after_s=0.0001               | at most 3 decimals
-            retention=60                        | expected one of [retention_s, repair_after_s]
+            retention=60                        | expected one of [retention_s, repair_after_s, require_approval
             repair_after_s=1 repair_after_s=2   | distinct keys
             """)
     void refusesInvalidSetting(String assignments, String expectedMessage) {

@@ -234,7 +234,7 @@ public final class TestCluster {
                                 replicaHeapBytes));
                 components.add(replicaById.get(nodeId));
                 components.add(new GroupAdoption(context, replicaLog, replicaById.get(nodeId)::canPropose));
-                components.add(new ScorerAdoption(replicaLog, replicaById.get(nodeId)::canPropose));
+                components.add(new ScorerAdoption(context.loop(), replicaLog, replicaById.get(nodeId)::canPropose));
             }
             case COORDINATOR -> {
                 clientById.put(nodeId, new CatalogClient(context, onTopology));

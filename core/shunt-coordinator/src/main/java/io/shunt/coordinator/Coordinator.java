@@ -174,6 +174,7 @@ public final class Coordinator implements Component {
         long timeoutNanos = request.getTimeoutNanos();
         try {
             TokenGrant grant = requireGrant(tokenHash);
+            Tokens.checkNotExpired(grant, loop);
             requestRates.admitRequest(tokenHash, request.arrivalNanos());
             if (timeoutNanos < 0 || timeoutNanos > Limits.MAX_DEADLINE.toNanos()) {
                 throw ShuntException.invalidArgument("deadline_ms=%d, expected at most %d"

@@ -39,6 +39,28 @@ public enum ClusterSetting {
         public void setValue(ClusterState.Builder state, String value) {
             state.setRepairAfterMillis(parseMillis(value, /* minSeconds= */ 0));
         }
+    },
+    REQUIRE_APPROVAL("require_approval") {
+        @Override
+        public String formatValue(ClusterStateOrBuilder state) {
+            return Boolean.toString(state.getRequireApproval());
+        }
+
+        @Override
+        public void setValue(ClusterState.Builder state, String value) {
+            state.setRequireApproval(parseBoolean(value));
+        }
+    },
+    REQUIRE_SECOND_OPERATOR("require_second_operator") {
+        @Override
+        public String formatValue(ClusterStateOrBuilder state) {
+            return Boolean.toString(state.getRequireSecondOperator());
+        }
+
+        @Override
+        public void setValue(ClusterState.Builder state, String value) {
+            state.setRequireSecondOperator(parseBoolean(value));
+        }
     };
 
     public static final Duration DEFAULT_REPAIR_AFTER = Duration.ofMinutes(5);
@@ -87,6 +109,19 @@ public enum ClusterSetting {
                 .setKey(key)
                 .setValue(formatValue(state))
                 .build();
+    }
+
+    /** Returns whether the setting belongs to the approval of rule changes, which the cluster file does not configure. */
+    public boolean governsApproval() {
+        return this == REQUIRE_APPROVAL || this == REQUIRE_SECOND_OPERATOR;
+    }
+
+    boolean parseBoolean(String value) {
+        return switch (value) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw ShuntException.invalidArgument("%s='%s', expected true or false".formatted(key, value));
+        };
     }
 
     long parseMillis(String seconds, long minSeconds) {

@@ -16,7 +16,7 @@ import java.util.Locale;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * The JSON form of the status, trace, history and token messages. It keeps their field names, writes 64-bit integers
+ * The JSON form of the status, trace, history and topology messages. It keeps their field names, writes 64-bit integers
  * as numbers and enum values in lower case, and omits byte strings and absent optional fields.
  */
 public final class AdminJson {

@@ -5,8 +5,11 @@ import io.shunt.client.ReplacementCheck;
 import io.shunt.client.WireClient;
 import io.shunt.json.JsonInput;
 import io.shunt.json.JsonOutput;
+import io.shunt.json.ProposalJson;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.ProposalCodec;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -19,6 +22,7 @@ import io.shunt.protocol.wire.SetStationClosed;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +36,7 @@ import tools.jackson.core.JsonGenerator;
 /** Changes to the cluster's members, settings and tokens. The catalog validates them. */
 final class OperatorRoutes {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_AUDIT_LIMIT = 1_000;
     private static final String BASE_EPOCH = "base_epoch";
     private static final String ALLOW_DATA_LOSS = "allow_data_loss";
 
@@ -40,6 +45,7 @@ final class OperatorRoutes {
     static List<Route> createRoutes() {
         return List.of(
                 Route.createGet("/v1/topology", OperatorRoutes::getTopology),
+                Route.createGet("/v1/audit", OperatorRoutes::readAuditTrail, "cursor", "limit"),
                 createChangeRoute("/v1/nodes/add", (request, input) -> request.setAddMember(readMember(input))),
                 Route.createPost(
                         "/v1/nodes/replace",
@@ -179,7 +185,7 @@ final class OperatorRoutes {
                                     "closed_stations",
                                     topology.getClosedStationsList(),
                                     JsonGenerator::writeString);
-                            JsonOutput.writeArray(json, "tokens", topology.getTokensList(), AdminJson::writeMessage);
+                            JsonOutput.writeArray(json, "tokens", topology.getTokensList(), OperatorRoutes::writeGrant);
                             JsonOutput.writeArray(json, "groups", topology.getGroupsList(), AdminJson::writeMessage);
                         },
                         "members",
@@ -187,12 +193,49 @@ final class OperatorRoutes {
                         AdminJson::writeMessage));
     }
 
+    private static void writeGrant(JsonGenerator json, TokenGrant grant) {
+        json.writeStartObject();
+        json.writeStringProperty("name", grant.getName());
+        JsonOutput.writeArray(
+                json,
+                "roles",
+                grant.getRolesList(),
+                (output, role) -> output.writeString(role.name().toLowerCase(Locale.ROOT)));
+        if (grant.hasExpiresAtMillis()) {
+            json.writeStringProperty(
+                    "expires_at",
+                    Instant.ofEpochMilli(grant.getExpiresAtMillis()).toString());
+        }
+        json.writeEndObject();
+    }
+
+    private static CompletableFuture<Reply> readAuditTrail(Exchange exchange) {
+        Long limit = exchange.findIntegerParameter("limit", 1, MAX_AUDIT_LIMIT);
+        return exchange.call(client -> client.getAdmin()
+                        .readAuditTrail(
+                                exchange.findParameter("cursor"),
+                                limit == null ? MAX_AUDIT_LIMIT : limit.intValue(),
+                                TIMEOUT))
+                .thenApply(page -> Reply.ofList(
+                        json -> {
+                            json.writeStringProperty(
+                                    "complete_since", page.completeSince().toString());
+                            if (page.cursor() != null) {
+                                json.writeStringProperty("cursor", page.cursor());
+                            }
+                        },
+                        "events",
+                        page.events(),
+                        ProposalJson::writeAuditEvent));
+    }
+
     private static CompletableFuture<Reply> createToken(Exchange exchange) {
         TokenGrant.Builder grant = exchange.readBody(OperatorRoutes::readGrant);
         String token = Tokens.generateToken();
         return changeTopology(
                         exchange,
-                        CatalogRequest.newBuilder().setCreateToken(grant.setTokenHash(Tokens.hashToken(token))))
+                        CatalogCodec.encodeTokenCreation(
+                                grant.setTokenHash(Tokens.hashToken(token)).build()))
                 .thenApply(response -> Reply.ofObject(json -> {
                     json.writeNumberProperty("epoch", response.getEpoch());
                     json.writeStringProperty("token", token);
@@ -260,19 +303,21 @@ final class OperatorRoutes {
     private static TokenGrant.Builder readGrant(JsonInput input) {
         String name = null;
         List<TokenRole> roles = null;
+        TokenGrant.Builder grant = TokenGrant.newBuilder();
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
                 case "name" -> name = input.readText();
+                case "expires_at" ->
+                    Optional.ofNullable(input.readTime())
+                            .ifPresent(time -> grant.setExpiresAtMillis(ProposalCodec.encodeTime("expires_at", time)));
                 case "roles" ->
                     roles = input.readList(
                             Tokens.ROLES.size(), _ -> readConstant(input, Tokens.ROLES.toArray(TokenRole[]::new)));
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return TokenGrant.newBuilder()
-                .setName(input.requireField("name", name))
-                .addAllRoles(input.requireField("roles", roles));
+        return grant.setName(input.requireField("name", name)).addAllRoles(input.requireField("roles", roles));
     }
 
     /** Reads an object with exactly one field, a string. */

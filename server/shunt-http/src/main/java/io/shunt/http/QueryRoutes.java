@@ -92,7 +92,7 @@ final class QueryRoutes {
                 .thenApply(_ -> Reply.ofObject(json -> json.writeBooleanProperty("stored", true)));
     }
 
-    private static Reply createReply(QueryResult result, @Nullable Boolean stored, long deadlineNanos) {
+    static Reply createReply(QueryResult result, @Nullable Boolean stored, long deadlineNanos) {
         return new Reply(
                 Reply.JSON_TYPE,
                 estimateHeldBytes(result),

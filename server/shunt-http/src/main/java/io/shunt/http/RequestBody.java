@@ -78,6 +78,10 @@ final class RequestBody {
         });
     }
 
+    boolean isEmpty() {
+        return size == 0;
+    }
+
     /** Returns the reservation, which also stands for the parsed form of the body. */
     void release() {
         if (reservedBytes > 0) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the request bodies of the query, store and rule change routes. */
 final class RequestJson {
@@ -136,7 +137,14 @@ final class RequestJson {
                 matchDetails);
     }
 
+    record ScheduledChange(RuleChange change, @Nullable Instant activateAt) {}
+
     static RuleChange readRuleChange(JsonInput input) {
+        return readChange(input, /* isProposal= */ false).change();
+    }
+
+    static ScheduledChange readChange(JsonInput input, boolean isProposal) {
+        Instant activateAt = null;
         List<Rule> upsert = null;
         List<String> delete = null;
         boolean replaceAll = false;
@@ -167,6 +175,12 @@ final class RequestJson {
                 }
                 case "idempotency_key" -> idempotencyKey = input.readText();
                 case "allow_mass_delete" -> allowMassDelete = input.readBoolean();
+                case "activate_at" -> {
+                    if (!isProposal) {
+                        throw input.createError("only POST /v1/rules/proposals takes this field");
+                    }
+                    activateAt = input.readTime();
+                }
                 default -> throw input.createUnknownFieldError();
             }
         }
@@ -188,7 +202,7 @@ final class RequestJson {
         if (kinds.size() > 1) {
             throw input.createError("expected at most one of replace_all, revert_version and rollback_version");
         }
-        return new RuleChange(
+        var change = new RuleChange(
                 upsert == null ? List.of() : upsert,
                 delete == null ? List.of() : delete,
                 kinds.isEmpty() ? new RuleChange.Edit() : kinds.getFirst(),
@@ -196,6 +210,7 @@ final class RequestJson {
                 baseVersion,
                 idempotencyKey,
                 allowMassDelete);
+        return new ScheduledChange(change, activateAt);
     }
 
     private static OnScoreError readOnScoreError(JsonInput input) {

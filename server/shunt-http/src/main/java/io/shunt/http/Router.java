@@ -57,6 +57,7 @@ final class Router {
         return Stream.of(
                         QueryRoutes.createRoutes(backend),
                         new RuleRoutes().createRoutes(),
+                        ProposalRoutes.createRoutes(),
                         DecisionRoutes.createRoutes(),
                         MonitoringRoutes.createRoutes(backend),
                         OperatorRoutes.createRoutes(),

@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.ProposedChange;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.ShuntException;
 import io.shunt.client.WireClient;
 import io.shunt.json.JsonOutput;
+import io.shunt.json.ProposalJson;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -30,7 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -67,16 +69,20 @@ final class RuleRoutes {
                 Route.createGet("/v1/rules", this::getRules, "version"),
                 Route.createGet("/v1/rules/search", this::searchRules, "text", "offset", "version", "limit"),
                 Route.createGet("/v1/rules/history", RuleRoutes::getHistory, "before_version", "limit"),
+                Route.createGet("/v1/rules/proposals/{proposal_id}", this::getProposal, "offset", "limit"),
                 Route.createGet("/v1/rules/diff", this::compareVersions, "from", "to", "limit"));
     }
 
     private static CompletableFuture<Reply> changeRules(Exchange exchange) {
         Duration timeout = getChangeTimeout(exchange);
-        RuleChange body = exchange.readBody(RequestJson::readRuleChange);
-        RuleChange change =
-                body.idempotencyKey() != null ? body : body.withIdempotencyKey(exchange.findIdempotencyKey());
+        RuleChange change = addIdempotencyKey(exchange.readBody(RequestJson::readRuleChange), exchange);
         return exchange.call(client -> client.changeRules(change, timeout))
                 .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("version", version.longValue())));
+    }
+
+    /** The key in the body precedes that in the header. */
+    static RuleChange addIdempotencyKey(RuleChange change, Exchange exchange) {
+        return change.idempotencyKey() != null ? change : change.withIdempotencyKey(exchange.findIdempotencyKey());
     }
 
     private CompletableFuture<Reply> previewChange(Exchange exchange) {
@@ -109,7 +115,7 @@ final class RuleRoutes {
         json.writeEndObject();
     }
 
-    private static Duration getChangeTimeout(Exchange exchange) {
+    static Duration getChangeTimeout(Exchange exchange) {
         long bodyNanos = CHANGE_TIMEOUT_NANOS_PER_BYTE * exchange.getBody().getByteCount();
         return Duration.ofNanos(Math.min(TIMEOUT.toNanos() + bodyNanos, Limits.MAX_DEADLINE.toNanos()));
     }
@@ -199,27 +205,67 @@ final class RuleRoutes {
                         limit));
     }
 
+    private CompletableFuture<Reply> getProposal(Exchange exchange) {
+        long id = ProposalRoutes.getProposalId(exchange);
+        long offset = Objects.requireNonNullElse(exchange.findIntegerParameter("offset", 0, Long.MAX_VALUE), 0L);
+        int limit = getLimit(exchange);
+        return runRead(2, () -> {
+            ProposedChange change = exchange.call(
+                            client -> client.getProposals().getChange(id, TIMEOUT))
+                    .join();
+            Set<String> changedIds = new HashSet<>(change.delete());
+            change.upsert().forEach(rule -> changedIds.add(rule.id()));
+            long baseVersion = change.proposal().baseVersion();
+            List<Rule> before = baseVersion == 0 || changedIds.isEmpty()
+                    ? List.of()
+                    : fetchRules(exchange, baseVersion).records().stream()
+                            .map(CatalogCodec::decodeRule)
+                            .filter(rule -> changedIds.contains(rule.id()))
+                            .toList();
+            RuleDiff diff = RuleDiff.compute(before, change.upsert());
+            return createDiffReply(
+                    json -> ProposalJson.writeProposalFields(json, change.proposal()), diff, offset, limit);
+        });
+    }
+
     private static Reply createDiffReply(EncodedRules before, EncodedRules after, int limit) {
         RuleDiff diff = RuleDiff.compute(before.decodeExcept(after), after.decodeExcept(before));
-        // Serialized now, so that a slow reader holds only the listed changes.
+        return createDiffReply(
+                json -> {
+                    json.writeNumberProperty("from", before.version());
+                    json.writeNumberProperty("to", after.version());
+                    json.writeNumberProperty("added_count", diff.added().size());
+                    json.writeNumberProperty("modified_count", diff.modified().size());
+                    json.writeNumberProperty("deleted_count", diff.deleted().size());
+                },
+                diff,
+                0,
+                limit);
+    }
+
+    /** Lists up to {@code limit} changes of each kind, from {@code offset}. It serializes now, so that a slow reader holds only those. */
+    private static Reply createDiffReply(Consumer<JsonGenerator> fieldWriter, RuleDiff diff, long offset, int limit) {
         return Reply.ofBytes(
                 Reply.JSON_TYPE,
                 JsonOutput.format(json -> {
                             json.writeStartObject();
-                            json.writeNumberProperty("from", before.version());
-                            json.writeNumberProperty("to", after.version());
-                            writeChanges(json, "added", diff.added(), limit, RuleJson::writeRule);
-                            writeChanges(json, "modified", diff.modified(), limit, RuleRoutes::writeModification);
-                            writeChanges(json, "deleted", diff.deleted(), limit, RuleJson::writeRule);
+                            fieldWriter.accept(json);
+                            JsonOutput.writeArray(
+                                    json, "added", selectPage(diff.added(), offset, limit), RuleJson::writeRule);
+                            JsonOutput.writeArray(
+                                    json,
+                                    "modified",
+                                    selectPage(diff.modified(), offset, limit),
+                                    RuleRoutes::writeModification);
+                            JsonOutput.writeArray(
+                                    json, "deleted", selectPage(diff.deleted(), offset, limit), RuleJson::writeRule);
                             json.writeEndObject();
                         })
                         .getBytes(UTF_8));
     }
 
-    private static <T> void writeChanges(
-            JsonGenerator json, String kind, List<T> changes, int limit, BiConsumer<JsonGenerator, T> changeWriter) {
-        json.writeNumberProperty(kind + "_count", changes.size());
-        JsonOutput.writeArray(json, kind, changes.subList(0, Math.min(limit, changes.size())), changeWriter);
+    private static <T> List<T> selectPage(List<T> changes, long offset, int limit) {
+        return changes.stream().skip(offset).limit(limit).toList();
     }
 
     private static void writeModification(JsonGenerator json, RuleDiff.Modification modification) {

@@ -34,6 +34,9 @@ final class StaticRoutes {
             "console/charts.js",
             "console/fleet.js",
             "console/parcels.js",
+            "console/audit.js",
+            "console/proposals.js",
+            "console/rule-format.js",
             "console/queries.js",
             "console/rules.js",
             "console/warnings.js");

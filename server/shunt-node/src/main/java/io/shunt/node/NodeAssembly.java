@@ -141,7 +141,7 @@ public final class NodeAssembly implements Component {
         add(new GroupAdoption(context, log, replica::canPropose));
         add(new PlacementController(context, log, replica::canPropose, resources.createExecutor("placement")));
         add(new ProgressWitness(context.loop(), resources.openDisk(), resources.createExecutor("scan-write")));
-        add(new ScorerAdoption(log, replica::canPropose));
+        add(new ScorerAdoption(context.loop(), log, replica::canPropose));
         drainAction = add(replica)::drain;
         add(new StatusReporter(context, this::getUnreadyReason));
     }

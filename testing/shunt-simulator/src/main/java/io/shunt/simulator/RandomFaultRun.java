@@ -44,7 +44,8 @@ public record RandomFaultRun(
     public static RandomFaultRun run(long seed) {
         Scenario scenario = drawScenario(seed);
         try {
-            Simulation simulation = new Simulation(scenario);
+            Simulation simulation =
+                    new Simulation(scenario, /* requiresApproval= */ seed >= RandomWorkload.FIRST_PROPOSAL_SEED);
             UnreliableCluster cluster = new UnreliableCluster(simulation.getCluster(), scenario.workload());
             simulation.getFeed().start();
             cluster.degradeNetwork();
@@ -89,8 +90,14 @@ public record RandomFaultRun(
             failures.addAll(findUnrestoredMembers(simulation, topology.getMembersList()));
             topology.getGroupsList().stream()
                     .filter(ReplicaGroup::hasChange)
-                    .forEach(group ->
-                            failures.add("liveness: the change of group %d has not ended".formatted(group.getId())));
+                    .forEach(group -> failures.add(
+                            "liveness: the change of group %d has not ended: sources=%s, source_quorum=%d, replicas=%s"
+                                    .formatted(
+                                            group.getId(),
+                                            group.getChange().getSourcesList(),
+                                            group.getChange().getSourceQuorum(),
+                                            group.getReplicasList())));
+            failures.addAll(simulation.checkProposals());
             failures.addAll(findSuspectingCoordinators(simulation));
             failures.addAll(simulation.getFeed().finish());
             return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);

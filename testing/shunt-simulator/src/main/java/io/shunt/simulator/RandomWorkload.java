@@ -39,6 +39,9 @@ final class RandomWorkload {
     /** From this seed on, catalog replicas get old and empty disks, and seals and recoveries start generations. */
     static final long FIRST_GENERATION_SEED = 50_000_001;
 
+    /** From this seed on, every rule change is a proposal, which is approved, scheduled or rejected. */
+    static final long FIRST_PROPOSAL_SEED = 110_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";

@@ -124,8 +124,12 @@ final class SimulatedCluster implements FaultTarget {
 
     /** Starts a client in a process of its own, whose work takes no time, so that its history is exact. */
     Client startClient() {
+        return startClient(TOKEN);
+    }
+
+    Client startClient(String token) {
         SimulatedNode process =
-                network.addClient("client@" + clientCount++, Sha256.hash(ByteString.copyFromUtf8(TOKEN)));
+                network.addClient("client@" + clientCount++, Sha256.hash(ByteString.copyFromUtf8(token)));
         List<String> seeds = config.getMembers(NodeRole.COORDINATOR).stream()
                 .map(member -> String.valueOf(member.clientAddress()))
                 .toList();

@@ -55,6 +55,7 @@ public final class Simulation {
     private final MeasurementSampler sampler;
     private final ControlDriver control;
     private final FeedDriver feed;
+    private final @Nullable ProposalDriver proposals;
     private final MemoryHistory controlHistory;
     private final List<MemoryHistory> loadHistories = new ArrayList<>();
     private final List<CompletableFuture<?>> driverCompletions = new ArrayList<>();
@@ -63,6 +64,10 @@ public final class Simulation {
 
     /** Starts the cluster, publishes the first catalog, and schedules the load from the start of warm-up. */
     Simulation(Scenario scenario) {
+        this(scenario, /* requiresApproval= */ false);
+    }
+
+    Simulation(Scenario scenario, boolean requiresApproval) {
         this.scenario = scenario;
         workload = scenario.workload();
         scheduler = new VirtualScheduler(workload.createRandom("simulator", 0).nextLong());
@@ -74,6 +79,9 @@ public final class Simulation {
         long firstVersion = await(
                 ControlDriver.publishCatalog(workload, controlClient.loop(), controlClient.api(), READINESS_TIMEOUT));
         cluster.awaitRuleVersion(READINESS_TIMEOUT);
+        proposals = requiresApproval
+                ? new ProposalDriver(this, controlClient, firstVersion, workload.createRandom("proposals", 0))
+                : null;
         int clientCount = workload.clients().count();
         List<SimulatedCluster.Client> clients =
                 Stream.generate(cluster::startClient).limit(clientCount).toList();
@@ -103,6 +111,9 @@ public final class Simulation {
         controlHistory = new MemoryHistory(predictor);
         control = new ControlDriver(
                 generator, new Session(controlClient.loop(), controlHistory, originNanos), controlClient.api());
+        if (proposals != null) {
+            control.setPublisher(proposals::publishChange);
+        }
         driverCompletions.add(control.start(firstVersion, LoadDriver.createChangeListener(drivers)));
     }
 
@@ -123,6 +134,11 @@ public final class Simulation {
                 controlHistory.closeAndRead(),
                 loadHistories.stream().map(MemoryHistory::closeAndRead).toList(),
                 CatalogOutages.find(workload, faults, TOLERANCES.signalDelay().toNanos()));
+    }
+
+    /** Returns the violations of the proposals, if the run has any. It must follow {@link #finishLoad}. */
+    List<String> checkProposals() {
+        return proposals == null ? List.of() : proposals.finish();
     }
 
     /** It sees the results of the load only if the scenario checks invariants. */

@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.shunt.catalog.backup.BackupSections;
 import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.cli.ConnectionOptions;
@@ -10,7 +11,7 @@ import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;
-import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.StoredVersion;
@@ -60,20 +61,36 @@ public final class CatalogCommand {
     /** Returns the backup's newest version. */
     private static long writePages(ShuntClient client, Path file) throws IOException {
         try (OutputStream output = Files.newOutputStream(file)) {
+            ClusterState topology = WireClient.of(client)
+                    .callCatalog(
+                            CatalogRequest.newBuilder().setGetTopology(true).build(), PAGE_TIMEOUT)
+                    .join()
+                    .getTopology();
+            for (GetBackupPage section : BackupSections.listRequests(topology)) {
+                copyPage(client, section, output);
+            }
             long version = 0;
             BackupPage page;
             do {
-                var request = CatalogRequest.newBuilder()
-                        .setGetBackupPage(GetBackupPage.newBuilder().setAfterVersion(version));
-                CatalogResponse response = WireClient.of(client)
-                        .callCatalog(request.build(), PAGE_TIMEOUT)
-                        .join();
-                page = BackupPage.parseFrom(response.getPayload());
-                Backups.addChecksum(page).writeDelimitedTo(output);
-                version = response.getVersion();
+                page = copyPage(
+                        client,
+                        GetBackupPage.newBuilder().setAfterVersion(version).build(),
+                        output);
+                version = page.getVersionsList().getLast().getInfo().getVersion();
             } while (!page.getIsLast());
             return version;
         }
+    }
+
+    private static BackupPage copyPage(ShuntClient client, GetBackupPage selection, OutputStream output)
+            throws IOException {
+        BackupPage page = BackupPage.parseFrom(WireClient.of(client)
+                .callCatalog(
+                        CatalogRequest.newBuilder().setGetBackupPage(selection).build(), PAGE_TIMEOUT)
+                .join()
+                .getPayload());
+        Backups.addChecksum(page).writeDelimitedTo(output);
+        return page;
     }
 
     @Command(
@@ -170,7 +187,7 @@ public final class CatalogCommand {
             BackupPage page;
             do {
                 page = BackupPage.parseDelimitedFrom(input);
-                if (page == null || page.getVersionsCount() == 0) {
+                if (page == null || (page.getVersionsCount() == 0 && !BackupSections.isSection(page))) {
                     throw new IOException(file + " ends before the last page of a backup");
                 }
                 page = Backups.removeChecksum(page);

@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -144,7 +146,11 @@ public final class ClusterCommand {
                         "At its first start, the catalog's leader writes the admin token to catalog/recovery.token in its data directory");
         getOut().printf(
                         "For the first start only: %s. Change them later with: shunt cluster set%n",
-                        ClusterSetting.formatValues(file.config().toClusterState()));
+                        Stream.of(ClusterSetting.values())
+                                .filter(setting -> !setting.governsApproval())
+                                .map(setting -> setting.getKey() + "="
+                                        + setting.formatValue(file.config().toClusterState()))
+                                .collect(Collectors.joining(", ")));
     }
 
     @Command(

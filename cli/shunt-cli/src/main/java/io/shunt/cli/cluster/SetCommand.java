@@ -28,7 +28,8 @@ final class SetCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "KEY=VALUE",
             arity = "0..*",
-            description = "retention_s, or repair_after_s (0 turns repair off).")
+            description =
+                    "retention_s, repair_after_s (0 turns repair off), require_approval or require_second_operator.")
     private Map<String, String> valueByKey = new LinkedHashMap<>();
 
     @Option(names = "--allow-data-loss", description = "Confirms a shorter retention, which deletes older scans.")

@@ -3,22 +3,21 @@ package io.shunt.cli.cluster;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.launcher.LocalCluster;
-import io.shunt.node.config.TokenConfig;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.TokenGrant;
-import io.shunt.protocol.wire.TokenRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,30 +55,37 @@ public final class TokenCommand {
                             description =
                                     "controller (queries and scans), analyst (rules), operator (cluster) or monitor (reads metrics, status and traces).")
                     List<Role> roles,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "TIME",
+                            description = "An RFC 3339 time, or a delay such as 90d. Default: never.")
+                    @Nullable
+                    String expiry,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        String token = Tokens.generateToken();
-        TokenGrant grant = TokenConfig.fromToken(
-                        name,
-                        token,
-                        roles.stream()
-                                .map(role -> TokenRole.valueOf(role.name()))
-                                .toList())
-                .toGrant();
-        callCatalog(connection, CatalogRequest.newBuilder().setCreateToken(grant));
-        spec.commandLine().getOut().println(token);
+        Instant expiresAt = expiry == null ? null : TimeOptions.parseFutureTime("--expires", expiry, Instant.now());
+        List<String> roleNames =
+                roles.stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
+        try (ShuntClient client = connection.createClient()) {
+            spec.commandLine()
+                    .getOut()
+                    .println(client.getAdmin()
+                            .createToken(name, roleNames, expiresAt, TIMEOUT)
+                            .join());
+        }
     }
 
-    @Command(name = "list", description = "Prints the name and roles of each token.")
+    @Command(name = "list", description = "Prints the name, roles and expiry of each token.")
     void listTokens(@Mixin ConnectionOptions connection) throws IOException {
         for (TokenGrant grant : callCatalog(
                         connection, CatalogRequest.newBuilder().setGetTopology(true))
                 .getTopology()
                 .getTokensList()) {
-            String roles = grant.getRolesList().stream()
-                    .map(role -> role.name().toLowerCase(Locale.ROOT))
-                    .collect(Collectors.joining(","));
-            spec.commandLine().getOut().printf("%-24s %s%n", grant.getName(), roles);
+            Instant expiresAt = Instant.ofEpochMilli(grant.getExpiresAtMillis());
+            String expiry = grant.hasExpiresAtMillis()
+                    ? (expiresAt.isAfter(Instant.now()) ? " expires " : " expired ") + expiresAt
+                    : "";
+            spec.commandLine().getOut().printf("%-24s %s%s%n", grant.getName(), Tokens.formatRoles(grant), expiry);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.shunt.cli.rules;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Proposal;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
@@ -8,9 +9,11 @@ import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.client.ProposalClient;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.ProposalCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
@@ -22,11 +25,13 @@ import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleDiff;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a cluster's rule catalog. A refusal or timeout throws {@link ShuntException}. */
@@ -140,15 +145,33 @@ final class Catalog implements AutoCloseable {
                 await(WireClient.of(client).callCatalog(CatalogCodec.toPreviewRequest(change), TIMEOUT)));
     }
 
+    /** If no rule would change, the result has the id 0, and nothing is stored. */
+    Proposal proposeChange(CatalogRequest change, @Nullable Instant activateAt) {
+        CatalogRequest.Builder request = ProposalCodec.toProposalRequest(change, activateAt).toBuilder();
+        request.getProposeChangeBuilder().setSkipsEmptyDiff(true);
+        return ProposalCodec.decodeProposal(await(WireClient.of(client).callCatalog(request.build(), TIMEOUT))
+                .getProposal());
+    }
+
+    <T> T callProposals(Function<ProposalClient, CompletableFuture<T>> call) {
+        return await(call.apply(client.getProposals()));
+    }
+
     /** Returns the preview's diff with the previous content of each rule. */
     RuleDiff computeDiff(RuleChangePreview preview) {
-        Set<String> changedIds = new HashSet<>(preview.delete());
-        preview.upsert().forEach(rule -> changedIds.add(rule.id()));
+        return computeDiff(preview.baseVersion(), preview.upsert(), preview.delete());
+    }
+
+    RuleDiff computeDiff(long baseVersion, List<Rule> upserts, List<String> deletedIds) {
+        Set<String> changedIds = new HashSet<>(deletedIds);
+        upserts.forEach(rule -> changedIds.add(rule.id()));
         return RuleDiff.compute(
-                listRules(preview.baseVersion()).stream()
-                        .filter(rule -> changedIds.contains(rule.id()))
-                        .toList(),
-                preview.upsert());
+                changedIds.isEmpty()
+                        ? List.of()
+                        : listRules(baseVersion).stream()
+                                .filter(rule -> changedIds.contains(rule.id()))
+                                .toList(),
+                upserts);
     }
 
     /** Version 0 is the empty catalog. */

@@ -17,13 +17,18 @@ final class DiffPrinter {
 
     /** Prints at most {@code maxCount} deletions, as many modifications, {@code maxAddedCount} additions, and then the totals. */
     static void print(RuleDiff diff, int maxCount, int maxAddedCount, PrintWriter output) {
+        print(diff, maxCount, maxAddedCount, "shunt rules diff", output);
+    }
+
+    /** {@code fullCommand} is what prints the omitted changes. */
+    static void print(RuleDiff diff, int maxCount, int maxAddedCount, String fullCommand, PrintWriter output) {
         StringBuilder text = new StringBuilder();
         diff.deleted().stream().limit(maxCount).forEach(rule -> appendLine(text, "- " + formatRule(rule)));
         diff.modified().stream().limit(maxCount).forEach(change -> appendLine(text, "~ " + formatModification(change)));
         diff.added().stream().limit(maxAddedCount).forEach(rule -> appendLine(text, "+ " + formatRule(rule)));
         if (Math.max(diff.deleted().size(), diff.modified().size()) > maxCount
                 || diff.added().size() > maxAddedCount) {
-            appendLine(text, "... (shunt rules diff lists every change)");
+            appendLine(text, "... (" + fullCommand + " lists every change)");
         }
         output.append(text)
                 .printf(

@@ -3,28 +3,32 @@ package io.shunt.cli.rules;
 import static java.util.Objects.requireNonNullElse;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Proposal;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.TextTable;
+import io.shunt.cli.TimeOptions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleDiff;
 import java.io.Console;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Previews, confirms and publishes a change, with the options that import, revert and rollback share. The catalog checks it. */
+/** Previews, confirms, and publishes or proposes a change, with the options that import, revert and rollback share. The catalog checks it. */
 final class Publisher {
     static final int MAX_PUBLISHED_DIFF_COUNT = 10;
-    private static final int MAX_PREVIEWED_ADDITION_COUNT = 200;
+    static final int MAX_PREVIEWED_ADDITION_COUNT = 200;
 
     @Option(
             names = "--dry-run",
@@ -42,6 +46,18 @@ final class Publisher {
 
     @Option(names = "--comment", paramLabel = "TEXT", description = "The reason for the change, shown in the history.")
     private @Nullable String comment;
+
+    @Option(
+            names = "--propose",
+            description = "Creates a proposal, which another token approves. require_approval implies it.")
+    private boolean isProposal;
+
+    @Option(
+            names = "--activate-at",
+            paramLabel = "TIME",
+            description =
+                    "Creates a proposal that takes effect no earlier than this RFC 3339 time, or delay such as 2h.")
+    private @Nullable String activationTime;
 
     private final List<String> skippedRefusals = new ArrayList<>();
 
@@ -74,13 +90,50 @@ final class Publisher {
             printDryRun(catalog, catalog.previewChange(request), output);
             return;
         }
+        if (isProposal || activationTime != null) {
+            proposeChange(catalog, request, output);
+            return;
+        }
         long version;
         try {
-            version = catalog.changeRules(request);
+            version = sendConfirmed(catalog, request, output, catalog::changeRules);
         } catch (ShuntException refusal) {
-            version = catalog.changeRules(confirmAtTerminal(catalog, request, refusal, output));
+            if (refusal.getCode() != ErrorCode.PERMISSION_DENIED) {
+                throw refusal;
+            }
+            // The cause is require_approval, or a missing role, which the proposal reports too.
+            proposeChange(catalog, request, output);
+            return;
         }
         printVersion(catalog, version, output, onPublished);
+    }
+
+    /** A feed's daily import usually changes nothing, and then needs no approval. */
+    private void proposeChange(Catalog catalog, CatalogRequest request, PrintWriter output) {
+        Instant activateAt = activationTime == null
+                ? null
+                : TimeOptions.parseFutureTime("--activate-at", activationTime, Instant.now());
+        Proposal proposal =
+                sendConfirmed(catalog, request, output, confirmed -> catalog.proposeChange(confirmed, activateAt));
+        if (proposal.id() == 0) {
+            output.printf("No rule differs from version %d, so nothing was proposed%n", proposal.baseVersion())
+                    .flush();
+            return;
+        }
+        output.printf(
+                        "Created proposal %1$d: %2$d added, %3$d modified, %4$d deleted. Nothing is published yet%n"
+                                + "Another analyst reviews it with: shunt rules proposals %1$d%nand then runs: shunt rules approve %1$d%n",
+                        proposal.id(), proposal.addedCount(), proposal.modifiedCount(), proposal.deletedCount())
+                .flush();
+    }
+
+    private <T> T sendConfirmed(
+            Catalog catalog, CatalogRequest request, PrintWriter output, Function<CatalogRequest, T> send) {
+        try {
+            return send.apply(request);
+        } catch (ShuntException refusal) {
+            return send.apply(confirmAtTerminal(catalog, request, refusal, output));
+        }
     }
 
     private void printDryRun(Catalog catalog, RuleChangePreview preview, PrintWriter output) {
@@ -132,8 +185,7 @@ final class Publisher {
         return diff;
     }
 
-    private static void printVersion(
-            Catalog catalog, long version, PrintWriter output, Consumer<List<Rule>> onPublished) {
+    static void printVersion(Catalog catalog, long version, PrintWriter output, Consumer<List<Rule>> onPublished) {
         try {
             VersionInfo info = catalog.getVersionInfo(version);
             long previousVersion = CatalogCodec.getPreviousVersion(info);

@@ -1,6 +1,7 @@
 package io.shunt.cli.rules;
 
 import io.shunt.api.Conditions;
+import io.shunt.api.Proposal;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
@@ -15,6 +16,7 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleJson;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -31,8 +33,8 @@ import tools.jackson.core.JsonGenerator;
 /** {@code shunt rules}. */
 @Command(
         name = "rules",
-        description = "Imports, exports, compares, tests, reverts and rolls back rules.",
-        subcommands = {ImportCommand.class, TestCommand.class})
+        description = "Imports, exports, compares, tests, approves, reverts and rolls back rules.",
+        subcommands = {ImportCommand.class, ProposalsCommand.class, TestCommand.class})
 public final class RulesCommand {
 
     @Spec
@@ -140,6 +142,39 @@ public final class RulesCommand {
             @Parameters(paramLabel = "VERSION", description = "The version to undo.") long version)
             throws IOException {
         publishChange(connection, publisher, new RuleChange.Revert(version), "revert of version " + version);
+    }
+
+    @Command(name = "approve", description = "Approves another token's proposal, which publishes or schedules it.")
+    void approveProposal(
+            @Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID", description = "The proposal.") long id)
+            throws IOException {
+        PrintWriter output = spec.commandLine().getOut();
+        try (Catalog catalog = new Catalog(connection)) {
+            Proposal proposal = catalog.callProposals(client -> client.approveProposal(id, null, Catalog.TIMEOUT));
+            if (proposal.version() == null) {
+                output.printf("Proposal %d is scheduled for %s%n", id, proposal.activateAt())
+                        .flush();
+            } else {
+                Publisher.printVersion(catalog, proposal.version(), output, _ -> {});
+            }
+        }
+    }
+
+    @Command(name = "reject", description = "Closes an open, scheduled or conflicted proposal without applying it.")
+    void rejectProposal(
+            @Mixin ConnectionOptions connection,
+            @Parameters(paramLabel = "ID", description = "The proposal.") long id,
+            @Option(
+                            names = "--reason",
+                            paramLabel = "TEXT",
+                            defaultValue = "",
+                            description = "Shown in the audit trail.")
+                    String reason)
+            throws IOException {
+        try (Catalog catalog = new Catalog(connection)) {
+            catalog.callProposals(client -> client.rejectProposal(id, reason, null, Catalog.TIMEOUT));
+        }
+        spec.commandLine().getOut().printf("Proposal %d is rejected%n", id).flush();
     }
 
     private void publishChange(

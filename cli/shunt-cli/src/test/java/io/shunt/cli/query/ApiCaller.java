@@ -109,14 +109,16 @@ final class ApiCaller {
     private Outcome call(String target, String requestBody) {
         HttpResponse<String> response = send(target, requestBody);
         JsonNode operation = document.get("paths")
-                .get(target.split("\\?", -1)[0].replaceFirst("^/v1/parcels/.*", "/v1/parcels/{parcel}"))
+                .get(target.split("\\?", -1)[0]
+                        .replaceFirst("^/v1/parcels/.*", "/v1/parcels/{parcel}")
+                        .replaceFirst("/proposals/[^/]+", "/proposals/{proposal_id}"))
                 .get(requestBody == null ? "get" : "post");
         JsonNode body = JSON.readTree(response.body());
         if (response.statusCode() != 200) {
             assertMatchesSchema(body, document.at("/components/responses/Error"));
         } else {
             assertMatchesSchema(body, operation.at("/responses/200"));
-            if (requestBody != null) {
+            if (requestBody != null && !requestBody.isEmpty()) {
                 assertMatchesSchema(JSON.readTree(requestBody), operation.get("requestBody"));
             }
         }

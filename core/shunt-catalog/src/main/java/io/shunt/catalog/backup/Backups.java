@@ -10,6 +10,7 @@ import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
@@ -49,7 +50,7 @@ public final class Backups {
                     "after_version=%d, expected less than the active version %d".formatted(afterVersion, lastVersion));
         }
         BackupPage.Builder page = BackupPage.newBuilder()
-                .setFormatVersion(CatalogState.FORMAT_VERSION)
+                .setFormatVersion(state.getFormatVersion())
                 .setTopology(state.topology());
         long byteCount = 0;
         for (StoredVersion stored : state.listVersions(afterVersion, lastVersion)) {
@@ -67,6 +68,12 @@ public final class Backups {
             CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page, long wallTimeMillis) {
         CatalogState.checkFormatVersion(page.getFormatVersion());
         ProtocolVersions.RELEASE.checkClusterVersion(page.getTopology().getClusterVersion());
+        if (page.getFormatVersion() > state.getFormatVersion()) {
+            FeatureGate.V0_5.requireOpen(state.topology(), "a backup with format_version=" + page.getFormatVersion());
+        }
+        if (BackupSections.isSection(page)) {
+            return restoreSection(state, limits, options, page);
+        }
         List<String> scorerNames = page.getTopology().getScorerNamesList();
         if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
             ScorerUsage.checkVersions(page.getVersionsList(), state.topology().getScorerNamesList());
@@ -89,12 +96,12 @@ public final class Backups {
                     && info.equals(state.getVersion(version).getInfo())) {
                 continue;
             }
-            if (state.activeVersion() > 0 || (state.headVersion() > 0 && !state.restoring())) {
+            if (hasOwnVersions(state)) {
                 throw new ShuntException(
                         ErrorCode.VERSION_CONFLICT,
                         "the catalog has version %d; a restore needs a new catalog".formatted(state.headVersion()));
             }
-            checkNumbersUnused(state.topology(), page.getTopology());
+            checkRestorable(state.topology(), page.getTopology());
             checkFollows(stored, head);
             head = info;
             command.addVersions(stored);
@@ -110,7 +117,11 @@ public final class Backups {
             checkAlreadyRestored(state, options, backupHead.getVersion());
         } else if (page.getIsLast()) {
             command.setTopology(restoreTopology(
-                            state.topology(), page.getTopology(), head.getVersion(), options, wallTimeMillis))
+                            BackupSections.restoreApprovalState(state, page.getTopology()),
+                            page.getTopology(),
+                            head.getVersion(),
+                            options,
+                            wallTimeMillis))
                     .setActivatedVersion(head.getVersion());
             Lineages.republishIfSuperseded(command, backupHead, wallTimeMillis);
         } else if (command.getVersionsCount() > 0
@@ -119,6 +130,22 @@ public final class Backups {
             throw createMissingFloorError();
         }
         return command;
+    }
+
+    /** A catalog with versions of its own ignores the page. The backup's next pages tell whether it is restored already. */
+    private static CatalogCommand.Builder restoreSection(
+            CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page) {
+        if (hasOwnVersions(state)) {
+            return CatalogState.createCommand();
+        }
+        checkRestorable(state.topology(), page.getTopology());
+        checkSummary(state.topology(), limits, options);
+        return BackupSections.createRestoreCommand(
+                state, page, options.getSummary().getLastVersion());
+    }
+
+    private static boolean hasOwnVersions(CatalogState state) {
+        return state.activeVersion() > 0 || (state.headVersion() > 0 && !state.restoring());
     }
 
     /** Returns {@code page} as a file stores it. A version's content hash covers only its rules. */
@@ -173,8 +200,15 @@ public final class Backups {
                 : 0;
     }
 
-    private static void checkNumbersUnused(ClusterState current, ClusterState backup) {
+    private static void checkRestorable(ClusterState current, ClusterState backup) {
         long highestVersion = current.getLineage().getHighestVersion();
+        if (current.getRequireApproval()
+                && highestVersion == 0
+                && !current.getLineage().getIsForced()) {
+            throw new ShuntException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "require_approval=true, and this catalog has lost no rules that a restore would bring back; turn the setting off first");
+        }
         if (highestVersion > 0 && Lineages.getOriginalCatalogId(current) != Lineages.getOriginalCatalogId(backup)) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,
@@ -253,7 +287,7 @@ public final class Backups {
         long floor = options.getVersionFloor();
         checkFloor(floor, backupVersion);
         ClusterState.Builder topology = current.toBuilder();
-        RevokedTokens.revoke(topology, _ -> true);
+        RevokedTokens.revokeAll(topology);
         if (lineage.getAwaitsRestore()) {
             topology.setRetentionMillis(backup.getRetentionMillis());
         }

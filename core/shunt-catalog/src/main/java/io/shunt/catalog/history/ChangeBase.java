@@ -1,5 +1,6 @@
 package io.shunt.catalog.history;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -25,7 +26,11 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
     private static final int MAX_LISTED_VERSION_COUNT = 3;
 
     static Stream<String> streamChangedIds(StoredVersion stored) {
-        RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), stored.getDelta());
+        return streamChangedIds(stored.getDelta());
+    }
+
+    static Stream<String> streamChangedIds(ByteString encodedDelta) {
+        RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), encodedDelta);
         return Stream.concat(
                 delta.getUpsertsList().stream().map(SortedRules::readId), delta.getDeletedIdsList().stream());
     }

@@ -55,7 +55,7 @@ final class ChangeResolver {
     }
 
     /** Returns the canonical encodings. A rule without a source gets {@code source}. */
-    private static Map<String, ByteString> encodeUpserts(RuleDelta requested, String source) {
+    static Map<String, ByteString> encodeUpserts(RuleDelta requested, String source) {
         Map<String, ByteString> upsertById = LinkedHashMap.newLinkedHashMap(requested.getUpsertsCount());
         for (ByteString requestedRule : requested.getUpsertsList()) {
             ByteString encoded = requestedRule;

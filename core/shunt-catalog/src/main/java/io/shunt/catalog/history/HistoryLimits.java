@@ -10,7 +10,7 @@ import java.util.List;
 /** Bounds the history, which every replica holds on its heap and writes into each snapshot. See journal/bugs/catalog-history-size.md. */
 public record HistoryLimits(long maxBytes) {
     /** A change of at most this many encoded bytes may use the reserve. */
-    static final int MAX_SMALL_DELTA_BYTES = 4 << 10;
+    public static final int MAX_SMALL_DELTA_BYTES = 4 << 10;
 
     /** Half of what the default heap holds. Replicas that exhaust it could not even serve a backup. */
     private static final int MAX_VERSION_COUNT = 1_000_000;

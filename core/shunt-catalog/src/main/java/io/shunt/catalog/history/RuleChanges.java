@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ProposalRecord;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
@@ -43,7 +44,15 @@ public final class RuleChanges {
      * @param command appends its version
      * @param refusals the confirmations that the request lacks; {@code command} must not be appended unless this is empty
      */
-    public record Evaluation(CatalogCommand command, List<Failure> refusals) {}
+    public record Evaluation(CatalogCommand command, List<Failure> refusals) {
+        /** Returns {@code command}, or throws the first refusal. */
+        public CatalogCommand requireCommand() {
+            if (!refusals.isEmpty()) {
+                throw Failures.toException(refusals.getFirst());
+            }
+            return command;
+        }
+    }
 
     private RuleChanges() {}
 
@@ -59,18 +68,72 @@ public final class RuleChanges {
             checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
             var base = new ChangeBase(state, baseVersion, table.getTable(state, baseVersion), cache);
             ResolvedChange change = ChangeResolver.resolveChange(base, options, requested, request.getAuthor());
-            CatalogCommand command = createCommand(base, change, request, wallTimeMillis);
+            StoredVersion.Builder version =
+                    StoredVersion.newBuilder().setRequestKey(request.getKey()).setRequestHash(request.getContentHash());
+            version.getInfoBuilder()
+                    .setAuthor(request.getAuthor())
+                    .setComment(options.getComment())
+                    .setCreatedAtMillis(wallTimeMillis);
+            CatalogCommand command = createCommand(base, change, version, ChangeResolver.restoresStoredRules(options));
             int ruleCount = command.getVersions(0).getInfo().getRuleCount();
             return new Evaluation(command, listRefusals(base, options, change, ruleCount));
         });
     }
 
-    private static void checkPreconditions(CatalogState state, long baseVersion, ChangeRules options) {
-        checkLength("comment", options.getComment(), MAX_COMMENT_LENGTH);
-        checkLength("idempotency_key", options.getIdempotencyKey(), MAX_IDEMPOTENCY_KEY_LENGTH);
+    /**
+     * Returns the command that appends {@code proposal} to the newest version, or throws {@link ShuntException}. The proposer has
+     * given every confirmation. The version has no time yet.
+     */
+    public static CatalogCommand evaluateProposal(
+            CatalogState state, RuleTable table, ProposalRecord proposal, ChangeCache cache) {
+        long baseVersion = state.headVersion();
+        return cache.getEvaluation(state, baseVersion, () -> {
+                    cache.checkLimit(proposal.getDelta().size());
+                    ProposedChanges.checkNoConflict(state, proposal, 0, cache);
+                    var base = new ChangeBase(state, baseVersion, table.getTable(state, baseVersion), cache);
+                    ResolvedChange change = ChangeResolver.resolveChange(
+                            base,
+                            ChangeRules.getDefaultInstance(),
+                            CatalogCodec.parse(RuleDelta.parser(), proposal.getDelta()),
+                            proposal.getProposer());
+                    StoredVersion.Builder version = StoredVersion.newBuilder()
+                            .setRequestKey(ProposedChanges.formatRequestKey(proposal.getId()));
+                    version.getInfoBuilder()
+                            .setAuthor(proposal.getProposer())
+                            .setComment(proposal.getComment())
+                            .setProposalId(proposal.getId())
+                            .setApprover(proposal.getApprover());
+                    // Its items were checked when it was proposed, and it may be a revert or a rollback.
+                    return new Evaluation(
+                            createCommand(base, change, version, /* restoresStoredRules= */ true), List.of());
+                })
+                .command();
+    }
+
+    /** Returns the payload of a valid edit, with each rule as the catalog would store it. */
+    public static ByteString canonicalizeEdit(Request request) {
+        request.getChangeCache().checkLimit(request.getPayload().size());
+        RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
+        return RuleDelta.newBuilder()
+                .addAllUpserts(ChangeResolver.encodeUpserts(
+                                requested, request.getChangeOptions().getSource())
+                        .values())
+                .addAllDeletedIds(requested.getDeletedIdsList())
+                .build()
+                .toByteString();
+    }
+
+    /** Throws {@link ShuntException} if a text is too long, or if the catalog accepts no change now. */
+    public static void checkRequest(CatalogState state, String comment, String idempotencyKey) {
+        checkLength("comment", comment, MAX_COMMENT_LENGTH);
+        checkLength("idempotency_key", idempotencyKey, MAX_IDEMPOTENCY_KEY_LENGTH);
         if (state.restoring()) {
             throw new ShuntException(ErrorCode.CATALOG_UNAVAILABLE, "a restore is incomplete; run it again first");
         }
+    }
+
+    private static void checkPreconditions(CatalogState state, long baseVersion, ChangeRules options) {
+        checkRequest(state, options.getComment(), options.getIdempotencyKey());
         // The sender of an edit, or of one source's rules, expects the lost rules to stay.
         if (baseVersion == 0
                 && state.topology().getLineage().getHighestVersion() > 0
@@ -87,10 +150,10 @@ public final class RuleChanges {
         }
     }
 
+    /** {@code attribution} has the fields of the version that do not depend on its rules. */
     private static CatalogCommand createCommand(
-            ChangeBase base, ResolvedChange change, Request request, long wallTimeMillis) {
+            ChangeBase base, ResolvedChange change, StoredVersion.Builder attribution, boolean restoresStoredRules) {
         CatalogState state = base.state();
-        boolean restoresStoredRules = ChangeResolver.restoresStoredRules(request.getChangeOptions());
         RuleDelta delta = change.toDelta();
         int addedCount = (int) change.getEntries().stream()
                 .filter(entry -> entry.before().isEmpty())
@@ -116,10 +179,8 @@ public final class RuleChanges {
         ByteString baseHash = state.getContentHash(base.version());
         ByteString contentHash = ContentHashes.extend(baseHash, encodedDelta);
         VersionInfo.Builder info = Lineages.createNextVersionInfo(base.version(), state.topology());
-        StoredVersion version = StoredVersion.newBuilder()
-                .setInfo(info.setAuthor(request.getAuthor())
-                        .setComment(request.getChangeOptions().getComment())
-                        .setCreatedAtMillis(wallTimeMillis)
+        StoredVersion version = attribution
+                .setInfo(info.mergeFrom(attribution.getInfo())
                         .setRuleCount(ruleCount)
                         .setMatchingVersion(base.version() == 0 ? matchingVersion.getNumber() : 0)
                         .setAddedCount(addedCount)
@@ -128,8 +189,6 @@ public final class RuleChanges {
                         .setContentHash(contentHash))
                 .setDelta(encodedDelta)
                 .setCompiledBytes(compiledBytes)
-                .setRequestKey(request.getKey())
-                .setRequestHash(request.getContentHash())
                 .build();
         CatalogCommand.Builder command = CatalogState.createCommand().addVersions(version);
         CompiledDelta compiled = sizes.hasSkippedUpsert()

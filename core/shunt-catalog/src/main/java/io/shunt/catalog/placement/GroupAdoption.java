@@ -96,11 +96,10 @@ public final class GroupAdoption implements Component {
         isAppending = true;
         // The command has no effect if another has taken its epoch. The replicas then report again.
         log.append(
-                CatalogState.createCommand()
-                        .setBaseState(CatalogState.identifyTopology(topology.getState()))
-                        .setTopology(PlannedChanges.deferChanges(topology.getState(), next.build()))
-                        .build()
-                        .toByteString(),
+                CatalogState.createTopologyCommand(
+                        topology.getState(),
+                        PlannedChanges.deferChanges(topology.getState(), next.build()),
+                        context.loop().wallTimeMillis()),
                 _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
     }
 

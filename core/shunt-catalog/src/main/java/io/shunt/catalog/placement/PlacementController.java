@@ -163,11 +163,10 @@ public final class PlacementController implements Component {
         }
         // The command has no effect if another has taken its epoch. The next round then plans again.
         log.append(
-                CatalogState.createCommand()
-                        .setBaseState(CatalogState.identifyTopology(base))
-                        .setTopology(PlannedChanges.deferChanges(base, next))
-                        .build()
-                        .toByteString(),
+                CatalogState.createTopologyCommand(
+                        base,
+                        PlannedChanges.deferChanges(base, next),
+                        context.loop().wallTimeMillis()),
                 _ -> isUpdating = false);
     }
 }

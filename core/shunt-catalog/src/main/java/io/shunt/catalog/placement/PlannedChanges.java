@@ -67,11 +67,11 @@ public final class PlannedChanges {
         isAppending = true;
         replica.log()
                 .append(
-                        CatalogState.createCommand()
-                                .setBaseState(CatalogState.identifyTopology(topology))
-                                .setTopology(startChanges(topology.toBuilder().setEpoch(topology.getEpoch() + 1)))
-                                .build()
-                                .toByteString(),
+                        CatalogState.createTopologyCommand(
+                                topology,
+                                startChanges(topology.toBuilder().setEpoch(topology.getEpoch() + 1))
+                                        .build(),
+                                replica.getLoop().wallTimeMillis()),
                         isApplied -> {
                             isAppending = false;
                             if (isApplied) {

@@ -11,6 +11,7 @@ import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
+import io.shunt.catalog.proposal.ProposalRepairs;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.codec.Failures;
@@ -257,11 +258,18 @@ public final class CatalogRecovery {
         private @Nullable RecoveryResult findRefusal(LogContent logContent) {
             RecoveryResult missingQuorum = findMissingQuorum(logContent);
             // An empty catalog refuses queries until the operator restores or imports rules.
-            if (missingQuorum != null
-                    || newToken != null
-                    || request == null
-                    || new RecoveredState(logContent, survey, clusterFile.getState()).hasRecordedVersions()) {
+            if (missingQuorum != null || newToken != null || request == null) {
                 return missingQuorum;
+            }
+            if (new RecoveredState(logContent, survey, clusterFile.getState()).hasRecordedVersions()) {
+                long lostId = ProposalRepairs.findLostApproval(
+                        logContent.stored(), survey.getSummary().getTopology());
+                return lostId == 0
+                        ? null
+                        : createRefusal(
+                                ErrorCode.CONFIRMATION_REQUIRED,
+                                "this replica's log lacks the approval of proposal_id=%d, which the witnesses have recorded; recover on another replica, or accept the loss with --force"
+                                        .formatted(lostId));
             }
             return createRefusal(
                     ErrorCode.CONFIRMATION_REQUIRED,

@@ -3,6 +3,7 @@ package io.shunt.catalog.recovery;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.TopologyChanges;
+import io.shunt.catalog.audit.AuditEvents;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.ClusterState;
@@ -70,6 +71,8 @@ public final class FirstTopology {
         log.append(
                 CatalogState.createCommand()
                         .setTopology(topology)
+                        .setOrigin(AuditEvents.createOrigin(
+                                AuditEvents.CATALOG_ACTOR, context.loop().wallTimeMillis()))
                         .setBaseEpoch(0)
                         .build()
                         .toByteString(),

@@ -104,7 +104,7 @@ final class RecoveredState {
         }
         // The log may have lost the activation of an acknowledged version.
         CatalogState seed = committed
-                .createRecoverySeed(topology.build())
+                .createRecoverySeed(topology.build(), wallTimeMillis)
                 .apply(CatalogState.createCommand()
                         .setActivatedVersion(committed.getPublishedVersion())
                         .build());
@@ -143,7 +143,7 @@ final class RecoveredState {
 
     private void assumeLoss(
             ClusterState.Builder topology, TokenGrant newToken, long wallTimeMillis, RandomGenerator random) {
-        RevokedTokens.revoke(topology, _ -> true);
+        RevokedTokens.revokeAll(topology);
         topology.addTokens(newToken).setEpoch(Lineages.skipLostNumbers(topology.getEpoch(), wallTimeMillis, random));
         topology.getLineageBuilder()
                 .setIsForced(true)

@@ -30,6 +30,12 @@ public final class RevokedTokens {
                 .addAllRevokedTokenIds(ids);
     }
 
+    /** The one token that replaces them could satisfy no {@code require_second_operator}, so that ends too. */
+    public static void revokeAll(ClusterState.Builder topology) {
+        revoke(topology, _ -> true);
+        topology.clearRequireSecondOperator().clearOperatorRequests();
+    }
+
     public static List<Long> listIds(List<TokenGrant> grants) {
         return grants.stream()
                 .filter(grant -> !grant.getTokenHash().isEmpty())

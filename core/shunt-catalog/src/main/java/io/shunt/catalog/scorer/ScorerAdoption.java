@@ -5,6 +5,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.ClusterState;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScorerAdoption implements Component {
 
+    private final EventLoop clock;
     private final ReplicatedLog log;
     private final BooleanSupplier canPropose;
     private final Map<String, Long> digestByWorkerId = new TreeMap<>();
@@ -32,7 +34,8 @@ public final class ScorerAdoption implements Component {
 
     private boolean isAppending;
 
-    public ScorerAdoption(ReplicatedLog log, BooleanSupplier canPropose) {
+    public ScorerAdoption(EventLoop clock, ReplicatedLog log, BooleanSupplier canPropose) {
+        this.clock = clock;
         this.canPropose = canPropose;
 
         this.log = log;
@@ -64,13 +67,13 @@ public final class ScorerAdoption implements Component {
             isAppending = true;
             // The command has no effect if another has taken its epoch. The workers then report again.
             log.append(
-                    CatalogState.createCommand()
-                            .setBaseState(CatalogState.identifyTopology(topology))
-                            .setTopology(topology.toBuilder()
+                    CatalogState.createTopologyCommand(
+                            topology,
+                            topology.toBuilder()
                                     .setEpoch(topology.getEpoch() + 1)
-                                    .setScorerDigest(digest))
-                            .build()
-                            .toByteString(),
+                                    .setScorerDigest(digest)
+                                    .build(),
+                            clock.wallTimeMillis()),
                     _ -> isAppending = false);
         }
     }

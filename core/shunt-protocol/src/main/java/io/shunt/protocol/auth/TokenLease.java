@@ -53,11 +53,15 @@ public final class TokenLease {
 
     /**
      * Returns whether the latest pin has the token. Throws {@code CATALOG_UNAVAILABLE} if there was no pin, or if the
-     * token may have been created since, and {@code UNAUTHENTICATED} in place of false while a recovery token exists.
+     * token may have been created since, and {@code UNAUTHENTICATED} for an expired token, and in place of false while a recovery token exists.
      */
     public boolean isTokenKnown(ByteString tokenHash) {
         Term latest = term;
-        boolean isKnown = latest != null && latest.topology().findGrant(tokenHash) != null;
+        TokenGrant grant = latest == null ? null : latest.topology().findGrant(tokenHash);
+        boolean isKnown = grant != null;
+        if (grant != null) {
+            Tokens.checkNotExpired(grant, clock);
+        }
         if (!isKnown && !isValid(latest)) {
             throw createUnverifiableTokenError();
         }

@@ -5,11 +5,15 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Bearer tokens. The cluster stores only their hashes. */
 public final class Tokens {
@@ -41,6 +45,37 @@ public final class Tokens {
             throw createUnknownTokenError();
         }
         return grant;
+    }
+
+    /** Throws {@code UNAUTHENTICATED} if {@code grant} has expired. It reads {@code clock} only for a token that can expire. */
+    public static void checkNotExpired(TokenGrant grant, EventLoop clock) {
+        if (grant.hasExpiresAtMillis() && clock.wallTimeMillis() >= grant.getExpiresAtMillis()) {
+            throw new ShuntException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "token name='%s' expired at %s"
+                            .formatted(grant.getName(), Instant.ofEpochMilli(grant.getExpiresAtMillis())));
+        }
+    }
+
+    public static boolean isPermanentOperator(TokenGrant grant) {
+        return grant.getRolesList().contains(TokenRole.OPERATOR) && !grant.hasExpiresAtMillis();
+    }
+
+    /** Throws {@code INVALID_ARGUMENT} for an unknown {@code name}. */
+    public static TokenRole parseRole(String name) {
+        return ROLES.stream()
+                .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(name))
+                .findFirst()
+                .orElseThrow(() -> ShuntException.invalidArgument(
+                        "role='%s', expected controller, analyst, operator or monitor".formatted(name)));
+    }
+
+    /** Returns, for example, {@code controller,analyst}. */
+    public static String formatRoles(TokenGrant grant) {
+        return grant.getRolesList().stream()
+                .sorted()
+                .map(role -> role.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(","));
     }
 
     public static ShuntException createUnknownTokenError() {

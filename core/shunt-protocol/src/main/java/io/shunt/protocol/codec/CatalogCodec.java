@@ -18,11 +18,13 @@ import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
+import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.VersionInfo;
 import java.time.Instant;
 import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Classifies catalog requests, and builds and reads their payloads. No event loop does the latter, which is O(rules). */
 public final class CatalogCodec {
@@ -31,11 +33,69 @@ public final class CatalogCodec {
     private CatalogCodec() {}
 
     public static boolean isWrite(CatalogRequest request) {
-        return request.hasChangeRules() || request.hasRestoreBackupPage() || isTopologyChange(request);
+        return request.hasChangeRules()
+                || request.hasRestoreBackupPage()
+                || changesProposal(request)
+                || isTopologyChange(request);
+    }
+
+    public static boolean changesProposal(CatalogRequest request) {
+        return request.hasProposeChange()
+                || request.hasApproveProposal()
+                || request.hasRejectProposal()
+                || request.hasSettleProposal();
+    }
+
+    /** Returns whether a version in the response is the acknowledgement of a rule change. */
+    public static boolean publishesRules(CatalogRequest request) {
+        return request.hasChangeRules() || request.hasApproveProposal();
+    }
+
+    /** Returns the key under which {@code request} takes effect once. It is empty if there is none, and null if the kind takes none. */
+    public static @Nullable String findIdempotencyKey(CatalogRequest request) {
+        return switch (request.getKindCase()) {
+            case CHANGE_RULES -> request.getChangeRules().getIdempotencyKey();
+            case PROPOSE_CHANGE -> request.getProposeChange().getChange().getIdempotencyKey();
+            case APPROVE_PROPOSAL -> request.getApproveProposal().getIdempotencyKey();
+            case REJECT_PROPOSAL -> request.getRejectProposal().getIdempotencyKey();
+            default -> null;
+        };
+    }
+
+    public static void setIdempotencyKey(CatalogRequest.Builder request, String key) {
+        switch (request.getKindCase()) {
+            case CHANGE_RULES -> request.getChangeRulesBuilder().setIdempotencyKey(key);
+            case PROPOSE_CHANGE ->
+                request.getProposeChangeBuilder().getChangeBuilder().setIdempotencyKey(key);
+            case APPROVE_PROPOSAL -> request.getApproveProposalBuilder().setIdempotencyKey(key);
+            case REJECT_PROPOSAL -> request.getRejectProposalBuilder().setIdempotencyKey(key);
+            default -> throw new IllegalArgumentException("kind=" + request.getKindCase());
+        }
+    }
+
+    /** Returns the options of a rule change, of its preview or of its proposal, and otherwise the defaults. */
+    public static ChangeRules getChangeOptions(CatalogRequest request) {
+        return switch (request.getKindCase()) {
+            case PREVIEW_CHANGE -> request.getPreviewChange();
+            case PROPOSE_CHANGE -> request.getProposeChange().getChange();
+            default -> request.getChangeRules();
+        };
+    }
+
+    public static CatalogRequest.Builder encodeTokenCreation(TokenGrant grant) {
+        return grant.hasExpiresAtMillis()
+                ? CatalogRequest.newBuilder().setCreateExpiringToken(grant)
+                : CatalogRequest.newBuilder().setCreateToken(grant);
+    }
+
+    /** Returns the token that {@code request} creates, and otherwise the default instance. */
+    public static TokenGrant getCreatedToken(CatalogRequest request) {
+        return request.hasCreateExpiringToken() ? request.getCreateExpiringToken() : request.getCreateToken();
     }
 
     public static boolean changesTokens(CatalogRequest request) {
         return request.hasCreateToken()
+                || request.hasCreateExpiringToken()
                 || request.hasRevokeToken()
                 || request.getRestoreBackupPage().hasNewToken();
     }
@@ -51,6 +111,7 @@ public final class CatalogCodec {
                     SET_STATION_CLOSED,
                     START_REBALANCE,
                     CREATE_TOKEN,
+                    CREATE_EXPIRING_TOKEN,
                     REVOKE_TOKEN,
                     ACCEPT_LOSS,
                     CHANGE_SETTINGS,
@@ -65,6 +126,13 @@ public final class CatalogCodec {
                     GET_BACKUP_PAGE,
                     GET_DELTA,
                     GET_ACTIVE_VERSION,
+                    PROPOSE_CHANGE,
+                    APPROVE_PROPOSAL,
+                    REJECT_PROPOSAL,
+                    SETTLE_PROPOSAL,
+                    LIST_PROPOSALS,
+                    GET_PROPOSAL,
+                    GET_AUDIT,
                     KIND_NOT_SET -> false;
         };
     }

@@ -6,6 +6,9 @@ const TOKEN_KEY = 'shunt-token';
 const SIGN_OUT_REASON_KEY = 'shunt-sign-out-reason';
 const TIMEOUT_MILLIS = 15_000;
 
+/** Exceeds the API's longest deadline. */
+export const LONG_TIMEOUT_MILLIS = 65_000;
+
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 export function signIn(token) {
@@ -37,11 +40,18 @@ function showError(message) {
 }
 
 /** Omits the parameters whose value is an empty string, and throws the API's error. */
-export async function fetchJson(path, parameters = {}) {
+export function fetchJson(path, parameters = {}, timeoutMillis = TIMEOUT_MILLIS) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== ''));
-  const response = await fetch(`${path}?${query}`, {
+  return sendRequest(`${path}?${query}`, {}, timeoutMillis);
+}
+
+export const postJson = (path, body) => sendRequest(path, {method: 'POST', body: JSON.stringify(body)}, LONG_TIMEOUT_MILLIS);
+
+async function sendRequest(url, options, timeoutMillis) {
+  const response = await fetch(url, {
+    ...options,
     headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
-    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(timeoutMillis),
   }).catch(error => {
     throw new Error(`The coordinator does not answer: ${error.message}`);
   });

@@ -83,6 +83,8 @@ export const formatPercent = share => `${formatNumber(share * 100)}%`;
 
 export const formatTime = epochMillis => new Date(epochMillis).toLocaleTimeString('en-GB');
 
+export const formatDateTime = time => new Date(time).toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'short'});
+
 /** Returns the smallest of 1, 2 and 5 times a power of ten that is at least value. */
 export function roundUpToStep(value) {
   const power = 10 ** Math.floor(Math.log10(value));

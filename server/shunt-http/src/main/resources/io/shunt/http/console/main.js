@@ -1,15 +1,18 @@
 // Sign-in, navigation and polling.
 
 import {fetchJson, hasToken, reportErrors, showSignOutReason, signIn, signOut} from './api.js';
+import {loadAuditTrail} from './audit.js';
 import {renderCharts, renderSummary} from './charts.js';
 import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
 import './parcels.js';
+import {loadProposals} from './proposals.js';
 import {renderQueries} from './queries.js';
 import {loadRules, retryFailedLoads} from './rules.js';
 import {markStale, renderWarnings} from './warnings.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
+const LOADER_BY_VIEW = {overview: loadOverview, rules: loadRulesIfPermitted, proposals: loadProposals, parcels: null, audit: loadAuditTrail};
 
 let isOverviewDenied = false;
 let areRulesDenied = false;
@@ -20,6 +23,9 @@ function getViewName() {
   }
   if (location.hash === '#parcels' || areRulesDenied) {
     return 'parcels';
+  }
+  if (['#proposals', '#audit'].includes(location.hash)) {
+    return location.hash.slice(1);
   }
   return isOverviewDenied || location.hash === '#rules' ? 'rules' : 'overview';
 }
@@ -60,20 +66,20 @@ async function renderOverview(status, traces) {
 
 function showView() {
   const viewName = getViewName();
-  for (const name of ['sign-in', 'overview', 'rules', 'parcels']) {
+  for (const name of ['sign-in', ...Object.keys(LOADER_BY_VIEW)]) {
     getElement(name).hidden = name !== viewName;
   }
   getElement('navigation').hidden = getElement('sign-out').hidden = !hasToken();
   getElement('source').hidden = viewName !== 'overview';
   for (const link of getElement('navigation').children) {
     link.setAttribute('aria-current', link.hash === `#${viewName}`);
-    link.hidden = (isOverviewDenied && link.hash === '#overview') || (areRulesDenied && link.hash === '#rules');
+    link.hidden = (isOverviewDenied && link.hash === '#overview') || (areRulesDenied && ['#rules', '#proposals', '#audit'].includes(link.hash));
   }
   if (document.activeElement.offsetParent === null) {
     document.querySelector(hasToken() ? 'nav [aria-current="true"]' : '#token').focus();
   }
-  if (hasToken() && viewName !== 'parcels') {
-    reportErrors(viewName === 'rules' ? loadRulesIfPermitted : loadOverview);
+  if (LOADER_BY_VIEW[viewName]) {
+    reportErrors(LOADER_BY_VIEW[viewName]);
   }
 }
 

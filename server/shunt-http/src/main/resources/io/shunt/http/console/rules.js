@@ -2,9 +2,10 @@
 
 import {fetchJson, isTransient, reportErrors} from './api.js';
 import {
-  addClickListener, addSubmitListener, createBadge, createCells, createElement, createFailureNotice, createPlaceholder,
-  createSelectableRow, createTable, formatCount, getElement, replaceContent, setEnabled,
+  addClickListener, addSubmitListener, createCells, createElement, createFailureNotice, createPlaceholder,
+  createSelectableRow, createTable, formatCount, formatDateTime, getElement, replaceContent, setEnabled,
 } from './dom.js';
+import {createActionBadge, createCountBadges, createDiffRows, createFields, createId} from './rule-format.js';
 
 const PAGE_SIZE = 100;
 
@@ -55,12 +56,10 @@ function renderHistory() {
     entry.version === selectedVersion,
     () => reportErrors(() => selectVersion(entry.version)),
     entry.version,
-    new Date(entry.created_at_millis).toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'short'}),
-    entry.author,
+    formatDateTime(entry.created_at_millis),
+    entry.approver ? `${entry.author}, approved by ${entry.approver}` : entry.author,
     createElement('span', {class: 'wrap'}, entry.comment),
-    [['green', '+', entry.added_count], ['amber', '~', entry.modified_count], ['red', '−', entry.deleted_count]]
-      .filter(([, , count]) => count > 0)
-      .map(([color, sign, count]) => createBadge(color, sign + formatCount(count)))));
+    createCountBadges(entry)));
   replaceContent('history', rows.length > 0
     ? createTable(['Version', 'Time', 'Author', 'Comment', 'Rules'], rows)
     : createPlaceholder('The catalog has no version yet.'));
@@ -102,12 +101,7 @@ async function loadDiff(parameters) {
   if (diff === null) {
     return;
   }
-  const createRow = (color, kind, rule, fields) => createElement('tr', {}, createCells(createBadge(color, kind), createId(rule), fields));
-  const rows = [
-    ...diff.modified.map(({before, after}) => createRow('amber', 'modified', after, createChangedFields(before, after))),
-    ...diff.deleted.map(rule => createRow('red', 'deleted', rule, createFields(rule, ['id']))),
-    ...diff.added.map(rule => createRow('green', 'added', rule, createFields(rule, ['id']))),
-  ];
+  const rows = createDiffRows(diff);
   const omittedCount = diff.added_count + diff.modified_count + diff.deleted_count - rows.length;
   getElement('diff').replaceChildren(
     rows.length > 0 ? createTable(['Change', 'Id', 'Fields'], rows) : createPlaceholder('These versions have the same rules.'),
@@ -139,38 +133,6 @@ async function loadMatches(parameters) {
   getElement('matches').replaceChildren(rows.length > 0
     ? createTable(['Id', 'Action', 'Conditions', 'Note'], rows)
     : createPlaceholder('No rule mentions or matches this text.'));
-}
-
-const formatValue = value => [value ?? []].flat().join(' | ');
-
-const createId = rule => createElement('code', {class: 'wrap'}, rule.id);
-
-const createActionBadge = rule => rule.mode === 'shadow'
-  ? createBadge('gray', `shadow ${rule.action}`)
-  : createBadge(rule.action === 'block' ? 'red' : 'amber', rule.action);
-
-const createField = (name, ...content) => createElement('span', {class: 'field'}, createElement('span', {class: 'muted'}, name), ' ', ...content);
-
-function createFields(rule, omittedNames) {
-  return Object.entries(rule).filter(([name]) => !omittedNames.includes(name))
-    .map(([name, value]) => createField(name, formatValue(value)));
-}
-
-function createChangedFields(before, after) {
-  return Object.keys({...before, ...after})
-    .filter(name => JSON.stringify(before[name]) !== JSON.stringify(after[name]))
-    .map(name => createField(name, ...createChangedItems([before[name] ?? []].flat(), [after[name] ?? []].flat())));
-}
-
-function createChangedItems(before, after) {
-  const removed = [...new Set(before).difference(new Set(after))];
-  const added = [...new Set(after).difference(new Set(before))];
-  const keptCount = new Set(after).size - added.length;
-  const note = removed.length + added.length === 0 ? 'reordered' : `${formatCount(keptCount)} unchanged`;
-  return [
-    createElement('del', {}, formatValue(removed)), ' ', createElement('ins', {}, formatValue(added)),
-    keptCount > 0 ? createElement('span', {class: 'muted'}, ` (${note})`) : null,
-  ];
 }
 
 addSubmitListener('compare', () => reportErrors(compareVersions));

@@ -126,7 +126,8 @@ public record ClusterFile(Path path, ClusterConfig config) {
         ClusterState fileState = config.toClusterState();
         for (ClusterSetting setting : ClusterSetting.values()) {
             SettingValue value = setting.encodeValue(fileState);
-            if (!value.equals(setting.encodeValue(catalogState))
+            if (!setting.governsApproval()
+                    && !value.equals(setting.encodeValue(catalogState))
                     && !catalogState.getPreviousSettingsList().contains(value)) {
                 throw new IOException(
                         "%1$s has %2$s=%3$s, but the cluster has %2$s=%4$s. The file sets it only for the first start; undo the edit, and run: shunt cluster set %2$s=%3$s"

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class ControlDriver {
     private final ShuntClient client;
     private final List<ScheduledChange> changes;
     private long nextQueryId;
+    private Function<RuleChange, CompletableFuture<Long>> publisher = this::publishDirectly;
 
     public ControlDriver(ScanGenerator generator, Session session, ShuntClient client) {
         this.generator = generator;
@@ -158,6 +160,16 @@ public final class ControlDriver {
                         }));
     }
 
+    /** Makes {@code newPublisher} publish each later change. Its future has the acknowledged version. */
+    public void setPublisher(Function<RuleChange, CompletableFuture<Long>> newPublisher) {
+        publisher = newPublisher;
+    }
+
+    private CompletableFuture<Long> publishDirectly(RuleChange change) {
+        long endNanos = session.originNanos() + workload.durationNanos() + RECOVERY_TIMEOUT_NANOS;
+        return Futures.retry(session.loop(), endNanos, () -> client.changeRules(change, ATTEMPT_TIMEOUT));
+    }
+
     private void scheduleChange(
             int index, AcknowledgementListener listener, CompletableFuture<@Nullable Void> completion) {
         if (index == changes.size()) {
@@ -165,7 +177,6 @@ public final class ControlDriver {
             return;
         }
         ScheduledChange scheduled = changes.get(index);
-        long endNanos = session.originNanos() + workload.durationNanos() + RECOVERY_TIMEOUT_NANOS;
         session.scheduleAt(scheduled.atNanos(), () -> {
             if (session.getTimeNanos() > workload.durationNanos()) {
                 completion.complete(null);
@@ -173,8 +184,7 @@ public final class ControlDriver {
             }
             session.history().accept(new Event.ChangeSent(session.getTimeNanos(), index));
             Futures.listen(
-                    Futures.retry(
-                            session.loop(), endNanos, () -> client.changeRules(scheduled.change(), ATTEMPT_TIMEOUT)),
+                    publisher.apply(scheduled.change()),
                     version -> {
                         long timeNanos = session.getTimeNanos();
                         session.history().accept(new Event.ChangeAcknowledged(timeNanos, index, version));

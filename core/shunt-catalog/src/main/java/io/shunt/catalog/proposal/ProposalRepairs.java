@@ -1,0 +1,101 @@
+package io.shunt.catalog.proposal;
+
+import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.history.ProposedChanges;
+import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.PendingProposal;
+import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.ProposalStatus;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the proposals that a recovery or a restore has left out of date. The topology comes from the witnesses, and so is at
+ * least as new as the proposals. One that disagrees with it becomes conflicted, so that it raises an alert and is never applied.
+ */
+public final class ProposalRepairs {
+    private ProposalRepairs() {}
+
+    /** Returns the ids for which {@link #findRepair} has a result. */
+    public static List<Long> listOutdatedIds(CatalogState state) {
+        return Stream.concat(
+                        state.proposals().records().stream()
+                                .filter(proposal ->
+                                        Proposals.isPending(proposal) || !state.hasVersion(proposal.getVersion()))
+                                .map(ProposalRecord::getId),
+                        state.topology().getPendingProposalsList().stream().map(PendingProposal::getId))
+                .distinct()
+                .filter(id -> findRepair(state, id) != null)
+                .toList();
+    }
+
+    /** Returns the id of a proposal that {@code recorded} has as scheduled, and whose approval {@code state} lacks, or 0. */
+    public static long findLostApproval(CatalogState state, ClusterState recorded) {
+        return recorded.getPendingProposalsList().stream()
+                .filter(entry -> entry.getStatus() == ProposalStatus.PROPOSAL_STATUS_SCHEDULED)
+                .mapToLong(PendingProposal::getId)
+                .filter(id -> {
+                    ProposalRecord stored = state.proposals().findProposal(id);
+                    return stored == null || stored.getApprover().isEmpty();
+                })
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Returns the record that must replace the proposal, or null if that is current. */
+    static @Nullable ProposalRecord findRepair(CatalogState state, long id) {
+        ProposalRecord stored = state.proposals().findProposal(id);
+        PendingProposal recorded = state.topology().getPendingProposalsList().stream()
+                .filter(entry -> entry.getId() == id)
+                .findFirst()
+                .orElse(null);
+        if (stored == null) {
+            // A restore may still bring it back.
+            boolean awaitsRules =
+                    state.headVersion() == 0 && state.topology().getLineage().getHighestVersion() > 0;
+            return recorded == null || awaitsRules
+                    ? null
+                    : markConflicted(
+                            ProposalRecord.newBuilder()
+                                    .setId(id)
+                                    .setProposer(Lineages.RECOVERY_AUTHOR)
+                                    .build(),
+                            "the catalog has lost the proposal's content; propose it again");
+        }
+        if (!state.hasVersion(stored.getVersion())) {
+            return markConflicted(
+                    stored.toBuilder().clearVersion().build(),
+                    "the catalog has lost version %d, which the proposal had become".formatted(stored.getVersion()));
+        }
+        if (!Proposals.isPending(stored)) {
+            return recorded == null ? null : stored;
+        }
+        StoredVersion version = state.findVersion(ProposedChanges.formatRequestKey(id));
+        if (version != null) {
+            return markApplied(stored, version.getInfo());
+        }
+        return Proposals.toPendingEntry(stored).equals(recorded)
+                ? null
+                : markConflicted(
+                        stored, "the catalog has lost a later approval, rejection or activation of the proposal");
+    }
+
+    static ProposalRecord markConflicted(ProposalRecord proposal, String reason) {
+        return proposal.toBuilder()
+                .setStatus(ProposalStatus.PROPOSAL_STATUS_CONFLICTED)
+                .setReason(reason)
+                .build();
+    }
+
+    static ProposalRecord markApplied(ProposalRecord proposal, VersionInfo version) {
+        return proposal.toBuilder()
+                .setStatus(ProposalStatus.PROPOSAL_STATUS_APPLIED)
+                .setApprover(version.getApprover())
+                .setVersion(version.getVersion())
+                .build();
+    }
+}
