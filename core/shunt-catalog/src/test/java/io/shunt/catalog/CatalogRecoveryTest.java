@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.catalog.backup.BackupSummaries;
+import io.shunt.catalog.backup.Backups;
 import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Pin;
@@ -352,6 +353,23 @@ class CatalogRecoveryTest {
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(20).setNewToken(TestCluster.ADMIN)));
 
         assertThat(listVersions()).hasSize(21);
+        assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(40);
+    }
+
+    /** Release 0.4.0 wrote it: 20 versions that each add two rules. */
+    @Test
+    void restoresBackupOfFormat4() throws IOException {
+        try (InputStream input = getClass().getResourceAsStream("format-4.backup")) {
+            backup =
+                    Backups.removeChecksum(BackupPage.parseDelimitedFrom(input)).toByteString();
+        }
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(20).setNewToken(TestCluster.ADMIN)));
+
+        assertThat(cluster.getRules(GetRules.newBuilder().setVersion(1)).rules())
+                .hasSize(2);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(40);
     }
 

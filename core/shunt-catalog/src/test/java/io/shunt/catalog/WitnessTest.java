@@ -9,6 +9,7 @@ import io.shunt.catalog.witness.QuorumGate;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
@@ -360,6 +361,20 @@ class WitnessTest {
         assertThat(record.getTopology().getTokensList())
                 .map(TokenGrant::getName)
                 .containsExactly("second");
+    }
+
+    /** Release 0.4.0 wrote it. Most of its reserved space is truncated. */
+    @Test
+    void readsAFileOfFormat3() throws Exception {
+        WitnessRecord record = new WitnessFile(
+                        Path.of(getClass().getResource("format-3.witness").toURI()))
+                .readRecord();
+
+        assertThat(record.getHighestVersion()).isEqualTo(20);
+        assertThat(record.getTopology().getClusterVersion()).isEqualTo(ProtocolVersions.V0_4);
+        assertThat(record.getTopology().getTokensList())
+                .map(TokenGrant::getName)
+                .containsExactly("admin", "fixture");
     }
 
     @Test

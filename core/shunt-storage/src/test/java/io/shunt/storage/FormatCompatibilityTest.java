@@ -71,7 +71,7 @@ class FormatCompatibilityTest {
         cluster.getIntakes().forEach(intake -> intake.node.crash());
         cluster.runFor(Duration.ofSeconds(1));
         for (int index = 0; index < 4; index++) {
-            cluster.start(index, loadVersion2Fixture(TestCluster.getId(index) + "/"));
+            cluster.start(index, loadZippedFixture("/format-2.zip", TestCluster.getId(index) + "/"));
         }
         cluster.waitUntilAllReady();
 
@@ -95,19 +95,65 @@ class FormatCompatibilityTest {
         cluster.getIntakes().forEach(intake -> intake.node.crash());
         cluster.runFor(Duration.ofSeconds(1));
         for (int index = 1; index < 4; index++) {
-            cluster.start(index, loadVersion2Fixture(TestCluster.getId(index) + "/"));
+            cluster.start(index, loadZippedFixture("/format-2.zip", TestCluster.getId(index) + "/"));
         }
         cluster.addSpareNode(4);
         cluster.startChange(3, 4, 2, 1, 0);
         cluster.announceTopology();
         cluster.waitUntil(() -> !cluster.getGroup().hasChange());
 
-        cluster.start(0, loadVersion2Fixture("intake-0/"));
+        cluster.start(0, loadZippedFixture("/format-2.zip", "intake-0/"));
         cluster.waitUntilAllReady();
 
         assertThat(List.of(0, 4))
                 .allMatch(index -> cluster.readUnexpiredRows(index).keys.size() == 40);
         assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isZero();
+    }
+
+    /**
+     * format-3.zip has the disks of four real intake nodes of release 0.4.0, with 20 screened scans and their decision rows.
+     * intake-0 and intake-3 have two further scans, which were not confirmed.
+     */
+    @Test
+    void opensVersion3WholeAndAppendsToIt() throws IOException {
+        Instant writeTime = Instant.parse("2027-01-09T23:30:39Z");
+        var cluster = TestCluster.startDefault();
+        cluster.setRetention(Duration.ofHours(2));
+        cluster.clockOffsetMillis =
+                Duration.between(cluster.getTime(), writeTime).toMillis();
+        cluster.coordinator.getLoop().stepWallClock(cluster.clockOffsetMillis);
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < 4; index++) {
+            cluster.start(index, loadZippedFixture("/format-3.zip", TestCluster.getId(index) + "/"));
+        }
+        cluster.waitUntilAllReady();
+
+        List<RowKey> keys = cluster.readUnexpiredRows(0).keys;
+        assertThat(keys).hasSize(22).doesNotHaveDuplicates();
+
+        keys.addAll(cluster.storeWithout(3, List.of(cluster.createScan(0, writeTime))));
+        cluster.restartAll();
+        assertThat(cluster.readUnexpiredRows(0).keys).isEqualTo(keys);
+        assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_corruptions_total") == 0);
+    }
+
+    /** Release 0.4.0 wrote the disk on the virtual clock: one table and five segments, with 2,650 scans. */
+    @Test
+    void opensATableOfVersion3() throws IOException {
+        var cluster = new TestCluster(1, 1, 1);
+        cluster.setRetention(Duration.ofHours(2));
+        Instant startTime = cluster.getTime();
+        cluster.get(0).node.crash();
+        cluster.runFor(Duration.ofMinutes(45));
+
+        cluster.start(0, loadZippedFixture("/format-3.zip", "table/"));
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.readKeys(0, cluster.createRange(0, startTime.minusSeconds(60), cluster.getTime())))
+                .hasSize(2_650)
+                .doesNotHaveDuplicates();
+        assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isZero();
     }
 
     /** The state of 0.2.0 has no {@code rollback} field, and needs fewer pages. */
@@ -143,9 +189,9 @@ class FormatCompatibilityTest {
         assertThat(disk.listFiles()).doesNotContain(Segment.formatFileName(1));
     }
 
-    private static MemoryDisk loadVersion2Fixture(String prefix) throws IOException {
+    private static MemoryDisk loadZippedFixture(String resource, String prefix) throws IOException {
         var disk = new MemoryDisk();
-        try (var input = new ZipInputStream(FormatCompatibilityTest.class.getResourceAsStream("/format-2.zip"))) {
+        try (var input = new ZipInputStream(FormatCompatibilityTest.class.getResourceAsStream(resource))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
                 if (entry.getName().startsWith(prefix)) {
                     disk.write(entry.getName().substring(prefix.length()), 0, input.readAllBytes());

@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +55,22 @@ class FileSpoolTest {
         assertThat(feed.gaps())
                 .singleElement()
                 .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(12), time));
+    }
+
+    /** A real coordinator of release 0.4.0 screened P20 and P21 while no replica group could store, and was killed. */
+    @Test
+    void shipsASpoolOfFormat1(@TempDir Path directory) throws IOException {
+        Files.createDirectory(directory.resolve(SpoolDirectory.NAME));
+        try (var input = new ZipInputStream(getClass().getResourceAsStream("spool-format-1.zip"))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                Files.copy(input, directory.resolve(entry.getName()));
+            }
+        }
+        dataDirectory = directory;
+
+        DecisionPage feed = cluster.startCoordinator().readFeed(null);
+
+        assertThat(listParcels(feed.decisions())).containsExactly("P20", "P21");
     }
 
     @Test

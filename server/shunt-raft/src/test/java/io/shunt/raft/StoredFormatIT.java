@@ -26,11 +26,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Releases 0.1.0 and 0.2.0 wrote the fixtures: a token and 20 versions of two rules each, in a snapshot and the log after it. */
+/** Releases 0.1.0, 0.2.0 and 0.4.0 wrote the fixtures: a token and 20 versions of two rules each, in a snapshot and the log after it. */
 class StoredFormatIT {
     @ParameterizedTest
-    @CsvSource({"/format-1, fixture", "/format-2, test fixture"})
-    void opensLogAndSnapshotOfEarlierFormat(String resource, String expectedTokenNames, @TempDir Path directory)
+    @CsvSource({"/format-1, fixture, 21", "/format-2, test fixture, 21", "/format-4, test fixture, 20"})
+    void opensLogAndSnapshotOfEarlierFormat(
+            String resource, String expectedTokenNames, int expectedHeadVersion, @TempDir Path directory)
             throws Exception {
         TestCatalog.copyTree(Path.of(getClass().getResource(resource).toURI()), directory.resolve("catalog"));
         Topology clusterFile = new Topology(ClusterState.newBuilder()
@@ -52,12 +53,13 @@ class StoredFormatIT {
                             CatalogRequest.newBuilder().setGetTopology(true).build())
                     .getTopology();
 
-            // The leader adds one version, which activates this release's matcher.
+            // The leader adds one version to a catalog from before 0.4.0, which activates that release's matcher.
             long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
-            while (node.readMetric("catalog_head_version") == 20 && System.nanoTime() - deadlineNanos < 0) {
+            while (node.readMetric("catalog_head_version") < expectedHeadVersion
+                    && System.nanoTime() - deadlineNanos < 0) {
                 Thread.sleep(20);
             }
-            assertThat(node.readMetric("catalog_head_version")).isEqualTo(21);
+            assertThat(node.readMetric("catalog_head_version")).isEqualTo(expectedHeadVersion);
             assertThat(rules.rules())
                     .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 20)
                             .boxed()

@@ -124,6 +124,15 @@ class ClusterFileTest {
                 .config();
     }
 
+    /** After a rollback, 0.4.0 refuses any field that a command of this release has added to the file. */
+    @Test
+    void rewritesFileOfRelease040Unchanged() throws Exception {
+        Path path =
+                Path.of(ClusterFileTest.class.getResource("release-0.4.0.yaml").toURI());
+
+        assertThat(ClusterFile.formatYaml(ClusterFile.read(path).config())).isEqualTo(Files.readString(path));
+    }
+
     /** The first release wrote the file, after two stations had been added. */
     @Test
     void readsFileOfFirstReleaseAndGrantsNoneOfItsTokens() throws Exception {
