@@ -146,6 +146,17 @@ final class Phrases {
 
     private void addParty(String name, NameScope nameScope) {
         scope = nameScope;
+        addPartySpellings(name);
+        if (version.isAtLeast(MatchingVersion.V5)) {
+            for (String variant : WordVariants.listVariants(name)) {
+                if (!isTooLarge()) {
+                    addPartySpellings(variant);
+                }
+            }
+        }
+    }
+
+    private void addPartySpellings(String name) {
         addSpellings(RuleField.PARTY, name);
         String withoutAbbreviations = LegalForms.removeAbbreviations(name);
         if (!withoutAbbreviations.equals(name)) {

@@ -44,7 +44,7 @@ final class ItemSpellings {
     }
 
     /** Returns what {@code item} and its derived names are compared as. */
-    static Stream<PartyPattern> parseParty(String item, NameMatch match) {
+    static Stream<PartyPattern> parseParty(String item, NameMatch match, int matchingVersion) {
         List<String> names = new ArrayList<>();
         List<String> wholeNames = new ArrayList<>();
         NaiveDecodings.listDecodings(item).flatMap(ItemSpellings::listParts).forEach(part -> {
@@ -60,7 +60,7 @@ final class ItemSpellings {
                             && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
                     .forEach(wholeNames::add);
         });
-        List<Text> readings = parseNames(names).toList();
+        List<Text> readings = parseNames(names, matchingVersion).toList();
         return Stream.of(
                         readings.stream()
                                 .flatMap(PartyName::expandVariants)
@@ -70,7 +70,7 @@ final class ItemSpellings {
                         readings.stream()
                                 .flatMap(PartyName::expandLongName)
                                 .map(text -> new PartyPattern(text, Scope.TRUNCATED)),
-                        parseNames(wholeNames)
+                        parseNames(wholeNames, matchingVersion)
                                 .flatMap(PartyName::expandVariants)
                                 .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
                 .flatMap(patterns -> patterns)
@@ -122,8 +122,9 @@ final class ItemSpellings {
         return fragments;
     }
 
-    private static Stream<Text> parseNames(List<String> names) {
+    private static Stream<Text> parseNames(List<String> names, int matchingVersion) {
         return parseSpellings(names.stream()
+                .flatMap(name -> matchingVersion >= 5 ? NaiveWordVariants.listSpellings(name) : Stream.of(name))
                 .flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
     }
 

@@ -24,11 +24,11 @@ record NaiveConditions(
 
     private static final UnicodeSet PUNCTUATION = new UnicodeSet("[:P:]").freeze();
 
-    static NaiveConditions parse(Conditions conditions) {
+    static NaiveConditions parse(Conditions conditions, int matchingVersion) {
         return new NaiveConditions(
                 conditions,
                 conditions.party().stream()
-                        .flatMap(item -> ItemSpellings.parseParty(item, conditions.match()))
+                        .flatMap(item -> ItemSpellings.parseParty(item, conditions.match(), matchingVersion))
                         .toList(),
                 conditions.exceptParty().stream()
                         .map(NaiveConditions::foldExemptName)

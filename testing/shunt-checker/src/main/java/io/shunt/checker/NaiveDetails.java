@@ -15,16 +15,18 @@ import org.jspecify.annotations.Nullable;
 /** Lists the match details of docs/matching.md, by testing each item of a rule alone. */
 public final class NaiveDetails {
     private final Rule rule;
+    private final int matchingVersion;
     private final List<MatchDetail> details = new ArrayList<>();
 
-    private NaiveDetails(Rule rule) {
+    private NaiveDetails(Rule rule, int matchingVersion) {
+        this.matchingVersion = matchingVersion;
         this.rule = rule;
     }
 
     /** {@code rule} must match {@code scan}. */
-    public static List<MatchDetail> listDetails(Rule rule, Scan scan) {
+    public static List<MatchDetail> listDetails(Rule rule, Scan scan, int matchingVersion) {
         Conditions conditions = rule.conditions();
-        var result = new NaiveDetails(rule);
+        var result = new NaiveDetails(rule, matchingVersion);
         result.addParty("shipper", scan.shipper());
         result.addParty("consignee", scan.consignee());
         result.addItems("description", conditions.keyword(), Conditions.Builder::keyword, scan);
@@ -61,7 +63,7 @@ public final class NaiveDetails {
             BiFunction<Conditions.Builder, String, Conditions.Builder> setter,
             Scan scan) {
         for (String item : items) {
-            if (NaiveConditions.parse(setter.apply(Conditions.builder(), item).build())
+            if (NaiveConditions.parse(setter.apply(Conditions.builder(), item).build(), matchingVersion)
                     .matches(ParsedScan.parse(scan), Map.of())) {
                 details.add(new MatchDetail(rule.id(), field, item));
             }

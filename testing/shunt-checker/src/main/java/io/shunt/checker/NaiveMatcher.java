@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * conditions or minimums; {@link NaiveConditions} decides every other rule. Thread-safe.
  */
 public final class NaiveMatcher {
+    /** The newest matching version. The checker also implements the one before it. */
+    public static final int LATEST_VERSION = 5;
+
     private final Map<String, List<Entry>> byParty = new HashMap<>();
     private final Map<String, List<Entry>> byKeyword = new HashMap<>();
     private final Map<String, List<Entry>> byUnNumber = new HashMap<>();
@@ -37,7 +40,12 @@ public final class NaiveMatcher {
 
     /** Creates a matcher of {@code rules}, in which several can have the same id. */
     public NaiveMatcher(Collection<Rule> rules) {
-        rules.forEach(rule -> add(new Entry(rule, NaiveConditions.parse(rule.conditions()))));
+        this(rules, LATEST_VERSION);
+    }
+
+    /** {@code matchingVersion} is {@link #LATEST_VERSION} or the one before it. */
+    public NaiveMatcher(Collection<Rule> rules, int matchingVersion) {
+        rules.forEach(rule -> add(new Entry(rule, NaiveConditions.parse(rule.conditions(), matchingVersion))));
         maxKeyLength = Stream.of(byParty, byKeyword, byHsPrefix)
                 .flatMap(entriesByKey -> entriesByKey.keySet().stream())
                 .mapToInt(String::length)

@@ -24,12 +24,16 @@ final class Oracle {
     private final Set<String> onDemandScorers;
     private final VersionContents versions;
     private final NaiveMatcher matcher;
+    /** Present if the history starts with the previous matching version. */
+    private final @Nullable NaiveMatcher previousMatcher;
 
     Oracle(Map<String, Scorer> scorers, Set<String> onDemandScorers, VersionContents versions) {
         this.onDemandScorers = onDemandScorers;
         this.scorers = scorers;
         this.versions = versions;
         matcher = new NaiveMatcher(versions.getAllRules());
+        previousMatcher = versions.getFirstMatchingVersion() == NaiveMatcher.LATEST_VERSION
+? null : new NaiveMatcher(versions.getAllRules(), versions.getFirstMatchingVersion());
     }
 
     /** Returns the scores that a result under {@code content} reports. */
@@ -40,7 +44,7 @@ final class Oracle {
         }
         Map<String, Integer> scores = new HashMap<>(evaluation.scores());
         for (String scorer : onDemandScorers) {
-            if (evaluation.matches().stream()
+            if (evaluation.getMatches(content).stream()
                     .noneMatch(rule -> rule.mode() == RuleMode.ENFORCE
                             && scorer.equals(findScorer(rule))
                             && versions.contains(content, rule))) {
@@ -68,7 +72,7 @@ final class Oracle {
 
     /** The result has all matching shadow rules, however many. */
     RuleMatcher.Match getMatch(Row row, VersionContents.Content content) {
-        List<Rule> matches = evaluate(row).matches();
+        List<Rule> matches = evaluate(row).getMatches(content);
         if (matches.isEmpty()) {
             return RuleMatcher.Match.CLEAR;
         }
@@ -86,11 +90,11 @@ final class Oracle {
 
     /** Returns the match details of the enforcing rules that match {@code row}. */
     Set<MatchDetail> getDetails(Row row, VersionContents.Content content) {
-        return evaluate(row).matches().stream()
+        return evaluate(row).getMatches(content).stream()
                 .filter(rule -> rule.mode() == RuleMode.ENFORCE
                         && versions.contains(content, rule)
                         && passesOnDemandTest(rule, row, content))
-                .flatMap(rule -> NaiveDetails.listDetails(rule, row.scan).stream())
+                .flatMap(rule -> NaiveDetails.listDetails(rule, row.scan, content.matchingVersion()).stream())
                 .collect(Collectors.toSet());
     }
 
@@ -108,7 +112,8 @@ final class Oracle {
             scorers.forEach((name, scorer) -> scores.put(name, scorer.score(row.scan)));
             Map<String, Integer> highestScores = new HashMap<>(scores);
             onDemandScorers.forEach(name -> highestScores.put(name, Integer.MAX_VALUE));
-            evaluation = new Row.Evaluation(Map.copyOf(scores), matcher.findMatches(row.scan, highestScores));
+            evaluation = new Row.Evaluation(Map.copyOf(scores), matcher.findMatches(row.scan, highestScores),
+previousMatcher == null ? List.of() : previousMatcher.findMatches(row.scan, highestScores));
             row.evaluation = evaluation;
         }
         return evaluation;

@@ -47,5 +47,9 @@ final class Row {
     }
 
     /** The scores of every scorer, and in order of id the rules of all versions that match if the {@code on_demand} scores are high enough. */
-    record Evaluation(Map<String, Integer> scores, List<Rule> matches) {}
+    record Evaluation(Map<String, Integer> scores, List<Rule> matches, List<Rule> matchesBeforeUpgrade) {
+        List<Rule> getMatches(VersionContents.Content content) {
+            return content.matchingVersion() == NaiveMatcher.LATEST_VERSION ? matches : matchesBeforeUpgrade;
+        }
+    }
 }

@@ -27,6 +27,7 @@ final class VersionContents {
     private final Map<Rule, Rule> internedRules = new LinkedHashMap<>();
     private final IdentityHashMap<Rule, BitSet> contentIndexesByRule = new IdentityHashMap<>();
     private final Map<Content, Content> predecessorByContent = new HashMap<>();
+    private final int firstMatchingVersion;
     private int contentCount;
 
     VersionContents(List<ChangeRecord> changes) {
@@ -38,7 +39,9 @@ final class VersionContents {
                 changes.stream().filter(change -> !change.isAcknowledged()).toList();
         long lastVersion = (acknowledged.isEmpty() ? 0 : acknowledged.lastKey()) + unknown.size();
 
-        List<Branch> branches = List.of(new Branch(Map.of(), unknown, Long.MIN_VALUE, null));
+        firstMatchingVersion =
+                NaiveMatcher.LATEST_VERSION - (changes.stream().anyMatch(ChangeRecord::isMatcherUpgrade) ? 1 : 0);
+        List<Branch> branches = List.of(new Branch(Map.of(), firstMatchingVersion, unknown, Long.MIN_VALUE, null));
         long previousVersion = 0;
         for (long version = 1; version <= lastVersion; version++) {
             List<Branch> successors = new ArrayList<>();
@@ -78,7 +81,7 @@ final class VersionContents {
         List<ChangeRecord> unappliedChanges = new ArrayList<>(branch.unappliedChanges());
         unappliedChanges.remove(record);
         return new Branch(
-                ruleById, unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()), predecessor);
+                ruleById, record.isMatcherUpgrade() ? NaiveMatcher.LATEST_VERSION : branch.matchingVersion(), unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()), predecessor);
     }
 
     private Content register(Branch branch, long version) {
@@ -86,7 +89,7 @@ final class VersionContents {
         for (Rule rule : branch.ruleById().values()) {
             contentIndexesByRule.computeIfAbsent(rule, _ -> new BitSet()).set(index);
         }
-        var content = new Content(index, version, branch.ruleById().size(), branch.earliestNanos());
+        var content = new Content(index, version, branch.matchingVersion(), branch.ruleById().size(), branch.earliestNanos());
         if (branch.predecessor() != null) {
             predecessorByContent.put(content, branch.predecessor());
         }
@@ -98,6 +101,10 @@ final class VersionContents {
         return Stream.iterate(content, Objects::nonNull, predecessorByContent::get)
                 .takeWhile(earlier -> earlier.version() >= sinceVersion)
                 .toList();
+    }
+
+    int getFirstMatchingVersion() {
+        return firstMatchingVersion;
     }
 
     /** Returns every rule of every version. */
@@ -135,10 +142,11 @@ final class VersionContents {
     }
 
     /** One possible set of rules, which cannot have existed before {@code earliestNanos}. */
-    record Content(int index, long version, int ruleCount, long earliestNanos) {}
+    record Content(int index, long version, int matchingVersion, int ruleCount, long earliestNanos) {}
 
     private record Branch(
             Map<String, Rule> ruleById,
+            int matchingVersion,
             List<ChangeRecord> unappliedChanges,
             long earliestNanos,
             @Nullable Content predecessor) {}

@@ -72,6 +72,14 @@ final class WordLists {
             """);
     static final List<String> PARTICLES = splitWords(
             "abd abu al ben bin bint da das de del della den der di do dos du el ibn la las le los van von y");
+    static final List<String> WORD_GROUPS = splitWords("""
+            association,assn brothers,bros center,centre,ctr defence,defense department,dept development,dev
+            engineering,engg,eng enterprise,enterprises,ent equipment,equip export,exp general,gen group,grp
+            holding,holdings,hldg,hldgs import,imp industrial,indl,ind industry,industries,inds,ind institute,inst
+            international,int,intl laboratory,laboratories,labs,lab management,mgmt manufacturing,mfg national,natl
+            organisation,organization,org service,services,svcs system,systems,sys technology,technologies,tech
+            trading,trdg university,univ
+            """);
 
     private WordLists() {}
 

@@ -112,6 +112,45 @@ class HistoryCheckerTest {
         assertThat(getViolatedPromises(checker)).containsExactly(Promise.P1);
     }
 
+    /** Version 2 adds the rule, the catalog makes version 3, and version 4 adds another rule. */
+    @ParameterizedTest
+    @CsvSource({
+        "2, CLEAR, false",
+        "2, BLOCK, true",
+        "3, BLOCK, false",
+        "3, CLEAR, true",
+        "4, BLOCK, false",
+        "4, CLEAR, true"
+    })
+    void judgesEachRuleVersionWithItsOwnMatchingVersion(long version, Verdict verdict, boolean isViolation) {
+        Conditions conditions = Conditions.builder().party("Quorvane International").build();
+        publish(RuleChange.of(List.of(new Rule("name", Action.BLOCK, "", conditions)), List.of()), 2, 3);
+        changes.add(ChangeRecord.ofMatcherUpgrade(4));
+        changes.add(new ChangeRecord(createChange("later", "FR"), 5, 90, 4));
+        Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P")
+                .shipper("Quorvane Intl").origin("GB")
+                .build();
+        QueryResult template = engine.screen(List.of(scan));
+        ResultRow row = template.rows().getFirst();
+        List<String> ruleIds = verdict == Verdict.BLOCK ? List.of("name") : List.of();
+        var result = new QueryResult(
+                "query",
+                version,
+                1,
+                0,
+                Map.of(verdict, 1L),
+                Map.of("name", (long) ruleIds.size()),
+                List.of(new ResultRow(row.rowKey(), row.station(), row.id(), row.parcel(), verdict, ruleIds, row.scores())),
+                null,
+                template.scorerDigest(),
+                List.of());
+
+        HistoryChecker checker = createChecker(0);
+        startScreen(checker, 0, 10, scan).complete(11, result);
+
+        assertThat(getViolatedPromises(checker)).isEqualTo(isViolation ? List.of(Promise.P1) : List.of());
+    }
+
     @Test
     void reportsRuleReadThatLacksAcknowledgedRule() {
         publish(createChange("second", "GB"), 10, 20);

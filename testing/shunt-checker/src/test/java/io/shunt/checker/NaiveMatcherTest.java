@@ -37,7 +37,7 @@ class NaiveMatcherTest {
             Großmann Søn           | GROSSMANN SON      | true
             Großmann Søn           | GrossmannSon       | false
             Müller                 | Muller             | true
-            Müller                 | Mueller            | false
+            Müller                 | Mueller            | true
             中兴                   | 深圳中兴通讯       | true
             中興有限公司           | 中兴               | true
             OOO Velmatek           | Velmatek OOO       | true
@@ -196,7 +196,7 @@ class NaiveMatcherTest {
                     .origin(random.nextBoolean() ? "gb" : "NO")
                     .build();
             List<Rule> expected = rules.stream()
-                    .filter(rule -> NaiveConditions.parse(rule.conditions()).matches(ParsedScan.parse(scan), SCORES))
+                    .filter(rule -> NaiveConditions.parse(rule.conditions(), NaiveMatcher.LATEST_VERSION).matches(ParsedScan.parse(scan), SCORES))
                     .toList();
             assertThat(matcher.findMatches(scan, SCORES)).isNotEmpty().isEqualTo(expected);
         }
