@@ -129,6 +129,7 @@ public record Workload(
             @Nullable Range changeEveryNanos,
             Range rulesPerChange,
             double hotKeyShare,
+            double shadowShare,
             List<ExtraChange> extraChanges) {}
 
     public record ExtraChange(long atNanos, int ruleCount, long revertAfterNanos) {}

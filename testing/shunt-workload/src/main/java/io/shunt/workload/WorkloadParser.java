@@ -202,7 +202,7 @@ public final class WorkloadParser {
     }
 
     private static Rules readRules(Fields fields) {
-        fields.allow("count hit_rate change_every_s rules_per_change hot_key_share extra_changes");
+        fields.allow("count hit_rate change_every_s rules_per_change hot_key_share shadow_share extra_changes");
         return new Rules(
                 fields.getCount("count", 1, Limits.MAX_RULE_COUNT),
                 fields.getNumber("hit_rate", 0, 1, 0),
@@ -211,6 +211,7 @@ public final class WorkloadParser {
                         : null,
                 fields.getRange("rules_per_change", 0, Limits.MAX_RULE_COUNT, 1),
                 fields.getNumber("hot_key_share", 0, 1, 0.5),
+                fields.getNumber("shadow_share", 0, 1, 0),
                 fields.getObjects("extra_changes", WorkloadParser::readExtraChange));
     }
 

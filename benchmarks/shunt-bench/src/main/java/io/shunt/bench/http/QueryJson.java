@@ -95,7 +95,12 @@ final class QueryJson {
                         .valueStream()
                         .map(JsonNode::stringValue)
                         .toList(),
-                readMap(row.required("scores"), Function.identity(), JsonNode::intValue));
+                readMap(row.required("scores"), Function.identity(), JsonNode::intValue),
+/* scan= */ null,
+/* previousVerdict= */ null,
+row.path("shadow_rule_ids").valueStream().map(JsonNode::stringValue).toList(),
+row.path("shadow_truncated").asBoolean(false),
+/* matches= */ List.of());
     }
 
     private static Verdict parseVerdict(String text) {

@@ -47,7 +47,7 @@ public final class RuleChangePlan {
     public RuleChangePlan(Workload workload) {
         this.workload = workload;
         keyRanks = ScanGenerator.createKeyRanks(workload);
-        generator = new RuleGenerator(workload.seed());
+        generator = new RuleGenerator(workload.seed(), workload.rules().shadowShare());
         random = workload.createRandom("rule changes", 0);
         Workload.Rules rules = workload.rules();
         IntStream.range(0, rules.count()).forEach(index -> revisionByIndex.put(index, 0));

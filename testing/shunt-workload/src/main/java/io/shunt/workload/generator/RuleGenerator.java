@@ -3,6 +3,7 @@ package io.shunt.workload.generator;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMode;
 import io.shunt.workload.Seeds;
 import io.shunt.workload.Workload.SecondScorer;
 import java.util.Collections;
@@ -63,9 +64,16 @@ public final class RuleGenerator {
                     .build());
 
     private final long seed;
+    private final double shadowShare;
 
+    /** Creates only enforcing rules. */
     public RuleGenerator(long seed) {
+        this(seed, 0);
+    }
+
+    RuleGenerator(long seed, double shadowShare) {
         this.seed = seed;
+        this.shadowShare = shadowShare;
     }
 
     /** Returns the first revision of the rules with indexes 0 to {@code count - 1}. */
@@ -83,8 +91,11 @@ public final class RuleGenerator {
         boolean isBlocking = (random.nextInt(4) == 0) ^ (revision % 2 == 1);
         String id = kind.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-" + index;
         String note = "List entry " + index + (revision == 0 ? "" : ", revision " + revision);
+        Conditions conditions = createConditions(kind, index, revision, random);
+        boolean isShadow = shadowShare > 0
+                && Seeds.createRandom(seed, "mode-" + revision, index).nextDouble() < shadowShare;
         return new Rule(
-                id, isBlocking ? Action.BLOCK : Action.INSPECT, note, createConditions(kind, index, revision, random));
+                id, isBlocking ? Action.BLOCK : Action.INSPECT, note, conditions, "", isShadow ? RuleMode.SHADOW : RuleMode.ENFORCE);
     }
 
     private static Conditions createConditions(Kind kind, int index, int revision, RandomGenerator random) {

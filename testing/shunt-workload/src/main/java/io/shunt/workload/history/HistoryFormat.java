@@ -8,7 +8,7 @@ import java.util.List;
  * times and ids are differences from the previous event. Results keep everything but their query id and explanation.
  */
 final class HistoryFormat {
-    static final String HEADER = "shunt-history-2";
+    static final String HEADER = "shunt-history-3";
     static final int BUFFER_BYTES = 1 << 16;
 
     /** A file stores the index of a constant in these lists. */

@@ -168,10 +168,7 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                 continue;
             }
             Verdict verdict = VERDICTS.get(readCount());
-            List<String> ruleIds = new ArrayList<>();
-            for (int ruleCount = readCount(); ruleCount > 0; ruleCount--) {
-                ruleIds.add(input.readString());
-            }
+            List<String> ruleIds = readTexts();
             if (encoding == RowEncoding.OWN_VERDICT) {
                 scanId += readNumber();
                 rows.add(predictor.predictRow(scanId, verdict, ruleIds));
@@ -183,7 +180,12 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                         input.readString(),
                         verdict,
                         ruleIds,
-                        readNumbers(Math::toIntExact)));
+                        readNumbers(Math::toIntExact),
+/* scan= */ null,
+/* previousVerdict= */ null,
+readTexts(),
+input.readBool(),
+List.of()));
             }
         }
         return new QueryResult(
@@ -197,6 +199,14 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                 null,
                 scorerDigest,
                 failedRows);
+    }
+
+    private List<String> readTexts() throws IOException {
+        List<String> texts = new ArrayList<>();
+        for (int remainingCount = readCount(); remainingCount > 0; remainingCount--) {
+            texts.add(input.readString());
+        }
+        return texts;
     }
 
     private RowKey readRowKey() throws IOException {

@@ -20,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -160,14 +161,13 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
             output.writeEnumNoTag(ROW_ENCODINGS.indexOf(encoding));
             if (encoding != RowEncoding.PREDICTED) {
                 writeNumber(VERDICTS.indexOf(row.verdict()));
-                writeNumber(row.ruleIds().size());
-                for (String ruleId : row.ruleIds()) {
-                    output.writeStringNoTag(ruleId);
-                }
+                writeTexts(row.ruleIds());
             }
             if (encoding == RowEncoding.LITERAL) {
                 writeKeyAndTexts(row.rowKey(), row.station(), row.id(), row.parcel());
                 writeNumbers(row.scores());
+                writeTexts(row.shadowRuleIds());
+                output.writeBoolNoTag(row.isShadowTruncated());
             } else {
                 writeNumber(scanId - previousScanId);
                 previousScanId = scanId;
@@ -187,6 +187,13 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
     private void writeKeyAndTexts(RowKey key, String... texts) throws IOException {
         output.writeFixed64NoTag(key.high());
         output.writeFixed64NoTag(key.low());
+        for (String text : texts) {
+            output.writeStringNoTag(text);
+        }
+    }
+
+    private void writeTexts(List<String> texts) throws IOException {
+        writeNumber(texts.size());
         for (String text : texts) {
             output.writeStringNoTag(text);
         }
