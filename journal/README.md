@@ -95,6 +95,8 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Transport: event loop, dead connections and TLS](decisions/transport.md)
 - [Doubtful scans match, and doubtful items are refused](decisions/doubtful-items-and-scans.md)
 - [Searching all guesses of a damaged text](decisions/guess-lattice.md)
+- [Matching version 5: word variants](decisions/word-variants.md)
+- [Rule statistics](decisions/rule-statistics.md)
 - [Whole names and fuzzy names](decisions/fuzzy-names.md)
 - [Shadow rules and match details](decisions/match-details.md)
 - [Each rule version has a matching version](decisions/pinned-matching-version.md)

@@ -17,6 +17,6 @@ It is then distributed and activated like any other. Workers fetch all its rules
 None of the rejected options was built or measured.
 
 **Cost.** A recall across the activation compiles the catalog twice, and is refused if that exceeds a delta's limit or the coordinator's memory. The first change after it measures every rule's compiled size again.
-Version 3 stays in the engine as a few conditions, because version 4 mostly adds readings. `CompiledRulesTest` has 0.3.0's checksum for it. The checker implements only the newest version.
+Version 3 stays in the engine as a few conditions, because version 4 mostly adds readings. `CompiledRulesTest` has 0.3.0's checksum for it. The checker implements the newest version and the one before it.
 
 **Tests.** `MatcherUpgradeTest`, `SweepTest.appliesItsWhereWithThePinnedMatcher` and `PartTest.requestThatDiffersNeverAttaches`.

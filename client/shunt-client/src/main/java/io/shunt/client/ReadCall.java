@@ -13,6 +13,8 @@ import java.util.function.Function;
 
 /** A call that changes nothing and is answered by one response. */
 final class ReadCall<T> extends RoutedCall<T> {
+    private static final long STATISTICS_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5_000);
+
     private final Function<Response, T> extractor;
 
     private ReadCall(CallContext context, Request.Builder request, Deadline deadline, Function<Response, T> extractor) {
@@ -29,9 +31,12 @@ final class ReadCall<T> extends RoutedCall<T> {
         return new ReadCall<>(context, request, deadline, Response::getDiscovery);
     }
 
-    /** A coordinator is silent while it waits for a record of the feed. */
+    /** A coordinator is silent while it waits for a record of the feed, or for the replicas to count. */
     @Override
     long getHedgeDelayNanos() {
+        if (getRequest().getAdmin().hasStatistics()) {
+            return Math.max(super.getHedgeDelayNanos(), STATISTICS_HEDGE_DELAY_NANOS);
+        }
         long waitNanos = MILLISECONDS.toNanos(getRequest().getAdmin().getFeed().getWaitMillis());
         return Math.max(super.getHedgeDelayNanos(), waitNanos == 0 ? 0 : waitNanos + MILLISECONDS.toNanos(500));
     }

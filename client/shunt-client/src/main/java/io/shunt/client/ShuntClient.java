@@ -11,6 +11,7 @@ import io.shunt.api.RecallRequest;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
+import io.shunt.api.RuleStatistics;
 import io.shunt.api.RuleVersion;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
@@ -294,6 +295,19 @@ public final class ShuntClient implements AutoCloseable {
                 AdminRequest.newBuilder().setFeed(DecisionCodec.encodeFeedRequest(request)),
                 timeout.plus(request.maxWait()),
                 response -> DecisionCodec.decodePage(response.getFeed()));
+    }
+
+    /**
+     * Counts the distinct scans that each rule matched in the screens from {@code from} to {@code to}, which are widened to whole
+     * minutes. A null bound is open. What cannot be counted within {@code timeout} is a gap in the answer. The future completes on
+     * the common pool.
+     */
+    public CompletableFuture<RuleStatistics> getRuleStatistics(
+            @Nullable Instant from, @Nullable Instant to, Duration timeout) {
+        return readHistory(
+                AdminRequest.newBuilder().setStatistics(DecisionCodec.encodeStatisticsQuery(from, to)),
+                timeout,
+                response -> DecisionCodec.decodeStatistics(response.getStatistics()));
     }
 
     private <T> CompletableFuture<T> searchHistory(

@@ -40,6 +40,7 @@ import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.result.DecisionRecorder;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +213,9 @@ public final class Coordinator implements Component {
             case ADMIN -> {
                 if (message.getAdmin().hasDecisions() || message.getAdmin().hasFeed()) {
                     searchDecisions(request, grant);
+                } else if (message.getAdmin().hasStatistics()) {
+                    requireRuleReader(grant);
+                    callAdminAfterPin(request, grant);
                 } else if (message.getAdmin().hasReadiness()) {
                     requireController(grant);
                     long endNanos = request.deadlineNanos() - remainingNanos / 2;
@@ -234,6 +238,10 @@ public final class Coordinator implements Component {
     /** Decisions hold scans, so a search is authorized like a sweep: by its role, and against a pinned topology. */
     private void searchDecisions(ClientRequest request, TokenGrant grant) {
         requireController(grant);
+        callAdminAfterPin(request, grant);
+    }
+
+    private void callAdminAfterPin(ClientRequest request, TokenGrant grant) {
         catalog.forward(
                 CatalogRequest.newBuilder().setGetActiveVersion(true).build(),
                 grant,
@@ -273,6 +281,16 @@ public final class Coordinator implements Component {
         Topology topology = engine.getTopology();
         if (topology.getState().getRemovedCoordinatorsCount() > 0 && topology.findMember(nodeId) == null) {
             throw new ShuntException(ErrorCode.CATALOG_UNAVAILABLE, nodeId + " is not a member of the cluster");
+        }
+    }
+
+    /** A controller sees the ids of rules in its results. */
+    private static void requireRuleReader(TokenGrant grant) {
+        if (Collections.disjoint(
+                grant.getRolesList(), List.of(TokenRole.ANALYST, TokenRole.OPERATOR, TokenRole.CONTROLLER))) {
+            throw new ShuntException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "token \"" + grant.getName() + "\" lacks the role analyst, operator or controller");
         }
     }
 

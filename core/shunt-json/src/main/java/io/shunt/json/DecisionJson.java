@@ -4,6 +4,8 @@ import io.shunt.api.Decision;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ParcelHistory;
+import io.shunt.api.RuleStatistics;
+import java.util.Map;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,22 @@ public final class DecisionJson {
         writeTime(json, "position", page.position());
         json.writeBooleanProperty("caught_up", page.isCaughtUp());
         writeGaps(json, page.gaps());
+    }
+
+    /** Writes the fields of {@code statistics} into the current object. */
+    public static void writeStatisticsFields(JsonGenerator json, RuleStatistics statistics) {
+        writeCounts(json, "rule_counts", statistics.ruleCounts());
+        writeCounts(json, "shadow_rule_counts", statistics.shadowRuleCounts());
+        if (statistics.isEstimated()) {
+            json.writeBooleanProperty("estimated", true);
+        }
+        writeGaps(json, statistics.gaps());
+    }
+
+    private static void writeCounts(JsonGenerator json, String field, Map<String, Long> counts) {
+        json.writeObjectPropertyStart(field);
+        counts.forEach((ruleId, count) -> json.writeNumberProperty(ruleId, count.longValue()));
+        json.writeEndObject();
     }
 
     /** Writes a line for each gap, which has the type {@code gap}, and then one for each decision. */

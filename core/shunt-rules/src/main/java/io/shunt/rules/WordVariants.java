@@ -32,6 +32,7 @@ final class WordVariants {
                     Map.Entry::getValue,
                     (first, second) -> Stream.concat(first.stream(), second.stream()).toList()));
 
+    private static final int MIN_WORD_LENGTH = 3;
     private static final String UMLAUTS = "äöüåøÄÖÜÅØ";
     private static final List<String> DIGRAPHS = List.of("ae", "oe", "ue", "aa", "oe");
 
@@ -49,7 +50,9 @@ final class WordVariants {
         // "Tech Ltd" must not ban every "Technology".
         if (LegalForms.ALL.getCore(NormalizedText.createReadings(name)[0]).indexOf(NormalizedText.HARD_GAP) >= 0) {
             for (Word word : words) {
-                word.variants().forEach(variant -> spellings.add(replaceWords(name, List.of(word), _ -> variant)));
+                for (String variant : word.variants()) {
+                    spellings.add(replaceWords(name, List.of(word), _ -> variant));
+                }
             }
             spellings.add(replaceWords(name, words, List::getFirst));
             spellings.add(replaceWords(name, words, List::getLast));
@@ -66,7 +69,7 @@ final class WordVariants {
             while (end < name.length() && (name.charAt(end) >= 0x80 || Character.isLetterOrDigit(name.charAt(end)))) {
                 end++;
             }
-            List<String> variants =
+            List<String> variants = end - start < MIN_WORD_LENGTH ? null :
                     VARIANTS_BY_WORD.get(name.substring(start, end).toLowerCase(Locale.ROOT));
             if (variants != null) {
                 words.add(new Word(start, end, variants));
@@ -77,13 +80,21 @@ final class WordVariants {
 
     private static String replaceWords(String name, List<Word> words, Function<List<String>, String> selectVariant) {
         var spelling = new StringBuilder(name);
-        words.reversed()
-                .forEach(word -> spelling.replace(word.start(), word.end(), selectVariant.apply(word.variants())));
+        for (Word word : words.reversed()) {
+            String variant = selectVariant.apply(word.variants());
+            // Another letter case would be a further spelling with the same phrases.
+            if (!variant.equals(name.substring(word.start(), word.end()).toLowerCase(Locale.ROOT))) {
+                spelling.replace(word.start(), word.end(), variant);
+            }
+        }
         return spelling.toString();
     }
 
     /** Returns {@code name} itself if it has no umlaut. */
     private static String transliterateUmlauts(String name) {
+        if (Decodings.isPlainAscii(name)) {
+            return name;
+        }
         String spelling = Normalizer2.getNFCInstance().normalize(name);
         int composedLength = spelling.length();
         for (int index = 0; index < UMLAUTS.length(); index++) {

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.Peer;
@@ -15,14 +16,18 @@ import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.HistoryReader;
 import io.shunt.storage.store.ScanStore;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a coordinator's parcel lookups and reads of the feed. */
+/** Answers a coordinator's parcel lookups, and its reads of the feed and of rule statistics. */
 final class HistoryHandler {
     private final ScanStore store;
     private final HistoryReader reader;
     private final Function<ScanRange, @Nullable GroupReplica> findReadableReplica;
+    /** A coordinator repeats its request while it waits, and a count can take seconds. */
+    private final Set<Long> runningStatisticsIds = new HashSet<>();
 
     HistoryHandler(
             ScanStore store, HistoryReader reader, Function<ScanRange, @Nullable GroupReplica> findReadableReplica) {
@@ -32,7 +37,10 @@ final class HistoryHandler {
     }
 
     void answerRequest(Peer sender, HistoryRequest request) {
-        long fromNanos = request.getFeed().getFromNanos();
+        if (runningStatisticsIds.contains(request.getRequestId())) {
+            return;
+        }
+        long fromNanos = getFromNanos(request);
         ScanRange range = request.getGroup().toBuilder()
                 .setFrom(Time.newBuilder().setEpochSecond(Rows.toEpochSecond(fromNanos)))
                 .build();
@@ -47,7 +55,11 @@ final class HistoryHandler {
             return;
         }
         long incarnation = replica.getIncarnation();
+        if (request.hasStatistics()) {
+            runningStatisticsIds.add(request.getRequestId());
+        }
         Runnable read = () -> reader.read(request, page -> {
+            runningStatisticsIds.remove(request.getRequestId());
             boolean isValid =
                     replica.equals(findReadableReplica.apply(range)) && replica.getIncarnation() == incarnation;
             sendReply(sender, request, isValid ? page : null);
@@ -60,14 +72,20 @@ final class HistoryHandler {
         }
     }
 
+    private static long getFromNanos(HistoryRequest request) {
+        return request.hasStatistics()
+                ? MINUTES.toNanos(request.getStatistics().getFromMinute())
+                : request.getFeed().getFromNanos();
+    }
+
     private void sendReply(Peer sender, HistoryRequest request, HistoryPage.@Nullable Builder page) {
         HistoryReply.Builder reply = HistoryReply.newBuilder().setRequestId(request.getRequestId());
         if (page != null) {
-            long fromNanos = request.hasFeed()
-                    ? Math.max(request.getFeed().getFromNanos(), SECONDS.toNanos(store.state.getWatermarkSecond()))
+            long fromNanos = !request.hasParcel()
+                    ? Math.max(getFromNanos(request), SECONDS.toNanos(store.state.getWatermarkSecond()))
                     : store.getAcceptedRange().getFromNanos();
             TimeRange range = TimeRange.newBuilder()
-                    .setFromNanos(request.getFeed().getFromNanos())
+                    .setFromNanos(getFromNanos(request))
                     .setToNanos(Math.min(page.getToNanos(), Rows.toEpochNanos(Instant.MAX)))
                     .build();
             long lossNanos = store.state.getAcceptedLossNanos(request.getGroup().getGroupId());

@@ -134,7 +134,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
     /** Adds the records of a search that no replica group may have yet. Those that are only in files are a gap. */
     public void addUnconfirmedRecords(DecisionsRequest request, DecisionReport.Builder report) {
         long byteCount = 0;
-        for (ByteString batch : files.getShipper().findRecords(request.getParcel())) {
+        for (ByteString batch : files.getShipper().findRecords(request)) {
             byteCount += batch.size();
             if (byteCount <= MAX_FINDING_BYTES) {
                 report.addBatches(batch);

@@ -14,6 +14,7 @@ import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DecisionBatch;
+import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.ParcelHash;
@@ -154,16 +155,20 @@ final class Shipper {
         return byteCount >= MAX_HELD_BYTES / 2;
     }
 
-    /** Returns encoded batches with the unconfirmed gaps, and the unconfirmed records of {@code parcel}. */
-    List<ByteString> findRecords(String parcel) {
-        int parcelHash = ParcelHash.hashParcel(parcel);
+    /** Returns encoded batches with the unconfirmed gaps, and the unconfirmed records that {@code search} selects. */
+    List<ByteString> findRecords(DecisionsRequest search) {
+        int parcelHash = ParcelHash.hashParcel(search.getParcel());
         return rows.stream()
                 .flatMap(row -> row.entries.stream())
                 .map(Entry::frame)
-                .filter(frame -> frame.isGap() || frame.mayHaveParcel(parcelHash))
-                .map(frame -> DecisionBatches.selectParcel(
-                                DecisionBatches.parse(coordinatorField.concat(frame.batch())), parcel)
-                        .toByteString())
+                .filter(frame -> frame.isGap()
+                        || (search.getSelectsMatches() ? frame.station() != null : frame.mayHaveParcel(parcelHash)))
+                .map(frame -> DecisionBatches.parse(coordinatorField.concat(frame.batch())))
+                .map(batch -> search.getSelectsMatches()
+                        ? DecisionBatches.selectMatches(batch)
+                        : DecisionBatches.selectParcel(batch, search.getParcel()))
+                .filter(batch -> batch.getQueriesCount() + batch.getGapsCount() > 0)
+                .map(DecisionBatch::toByteString)
                 .toList();
     }
 

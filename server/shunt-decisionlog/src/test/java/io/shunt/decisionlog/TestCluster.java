@@ -10,6 +10,7 @@ import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ParcelHistory;
 import io.shunt.api.RuleMatcher;
+import io.shunt.api.RuleStatistics;
 import io.shunt.api.Scan;
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.decisionlog.history.HistoryService;
@@ -152,7 +153,7 @@ final class TestCluster {
         AdminHandler admin = (request, _, _, onResponse, _) -> onResponse.accept(AdminResponse.newBuilder()
                 .setDecisions(DecisionReports.newBuilder().addReports(local.pollSearch(request.getDecisions())))
                 .build());
-        history = new HistoryService(context, admin, writer, clock, pinner);
+        history = new HistoryService(context, admin, new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000), writer, clock, pinner);
         components = List.of(writer, log, history);
         coordinator.start(topology, writer, clock, log, history);
         runFor(Duration.ofMillis(10));
@@ -279,6 +280,12 @@ final class TestCluster {
                         .getDecisions()
                         .getReportsList(),
                 from);
+    }
+
+    RuleStatistics getStatistics(Instant from, Instant to) {
+        return DecisionCodec.decodeStatistics(
+                call(AdminRequest.newBuilder().setStatistics(DecisionCodec.encodeStatisticsQuery(from, to)))
+                        .getStatistics());
     }
 
     DecisionPage readPage(DecisionFeedRequest request) {

@@ -40,7 +40,7 @@ final class DecisionRoutes {
 
     private static CompletableFuture<Reply> findDecisions(Exchange exchange) {
         String parcel = requireParcel(exchange);
-        Instant from = findStartTime(exchange);
+        Instant from = findTime(exchange, "from");
         Duration deadline = getDeadline(exchange);
         return exchange.call(client -> client.findDecisions(parcel, from, deadline))
                 .thenApply(history ->
@@ -49,7 +49,7 @@ final class DecisionRoutes {
 
     private static CompletableFuture<Reply> findParcel(Exchange exchange) {
         String parcel = requireParcel(exchange);
-        Instant from = findStartTime(exchange);
+        Instant from = findTime(exchange, "from");
         Duration deadline = getDeadline(exchange);
         return exchange.call(client -> client.findParcel(parcel, from, deadline))
                 .thenApply(history ->
@@ -92,16 +92,16 @@ final class DecisionRoutes {
         return parcel;
     }
 
-    private static @Nullable Instant findStartTime(Exchange exchange) {
-        String text = exchange.findParameter("from");
-        Instant from = text == null ? null : Rfc3339.parseTime(text);
-        if (text != null && from == null) {
-            throw ShuntException.invalidArgument("from=\"" + text + "\", expected an RFC 3339 time");
+    static @Nullable Instant findTime(Exchange exchange, String name) {
+        String text = exchange.findParameter(name);
+        Instant time = text == null ? null : Rfc3339.parseTime(text);
+        if (text != null && time == null) {
+            throw ShuntException.invalidArgument(name + "=\"" + text + "\", expected an RFC 3339 time");
         }
-        return from;
+        return time;
     }
 
-    private static Duration getDeadline(Exchange exchange) {
+    static Duration getDeadline(Exchange exchange) {
         Long deadlineMillis = exchange.findIntegerParameter("deadline_ms", 1, Limits.MAX_DEADLINE.toMillis());
         return deadlineMillis == null ? RequestJson.DEFAULT_DEADLINE : Duration.ofMillis(deadlineMillis);
     }

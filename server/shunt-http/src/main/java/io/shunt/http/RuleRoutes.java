@@ -24,7 +24,10 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleSearch;
 import io.shunt.rules.format.RuleJson;
+import io.shunt.api.RuleStatistics;
+import io.shunt.json.DecisionJson;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -68,6 +71,7 @@ final class RuleRoutes {
                 Route.createPost("/v1/rules/preview", TokenRole.ANALYST, this::previewChange),
                 Route.createGet("/v1/rules", this::getRules, "version"),
                 Route.createGet("/v1/rules/search", this::searchRules, "text", "offset", "version", "limit"),
+                Route.createGet("/v1/rules/statistics", this::getStatistics, "from", "to", "unmatched", "deadline_ms"),
                 Route.createGet("/v1/rules/history", RuleRoutes::getHistory, "before_version", "limit"),
                 Route.createGet("/v1/rules/proposals/{proposal_id}", this::getProposal, "offset", "limit"),
                 Route.createGet("/v1/rules/diff", this::compareVersions, "from", "to", "limit"));
@@ -176,6 +180,32 @@ final class RuleRoutes {
             }
         }
         return matches;
+    }
+
+    private CompletableFuture<Reply> getStatistics(Exchange exchange) {
+        Instant from = DecisionRoutes.findTime(exchange, "from");
+        Instant to = DecisionRoutes.findTime(exchange, "to");
+        Duration deadline = DecisionRoutes.getDeadline(exchange);
+        String unmatched = Objects.requireNonNullElse(exchange.findParameter("unmatched"), "false");
+        if (!unmatched.matches("true|false")) {
+            throw ShuntException.invalidArgument("unmatched=\"" + unmatched + "\", expected true or false");
+        }
+        return exchange.call(client -> client.getRuleStatistics(from, to, deadline))
+                .thenCompose(statistics -> unmatched.equals("true")
+                        ? runRead(1, () -> createUnmatchedReply(statistics, fetchRules(exchange, null)))
+                        : CompletableFuture.completedFuture(
+                                Reply.ofObject(json -> DecisionJson.writeStatisticsFields(json, statistics))));
+    }
+
+    private static Reply createUnmatchedReply(RuleStatistics statistics, EncodedRules rules) {
+        return Reply.ofList(
+                json -> DecisionJson.writeStatisticsFields(json, statistics),
+                "unmatched_rule_ids",
+                rules.records().stream()
+                        .map(record -> CatalogCodec.decodeRule(record).id())
+                        .filter(ruleId -> !statistics.hasMatch(ruleId))
+                        .toList(),
+                JsonGenerator::writeString);
     }
 
     private static void writeRecord(JsonGenerator json, ByteString record) {

@@ -39,6 +39,7 @@ final class StaticRoutes {
             "console/rule-format.js",
             "console/queries.js",
             "console/rules.js",
+            "console/statistics.js",
             "console/warnings.js");
 
     private StaticRoutes() {}

@@ -152,8 +152,9 @@ public final class NodeAssembly implements Component {
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
             add(new IntakeProber(context));
         }
+        var adminExecutor = resources.createExecutor("admin");
         var admin = add(new CoordinatorAdmin(
-                context, this::getUnreadyReason, resources.createExecutor("admin"), shared.admins()));
+                context, this::getUnreadyReason, adminExecutor, shared.admins()));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
         observers.addAll(resources.createQueryObservers(context));
         var deltas = new DeltaService(
@@ -180,7 +181,7 @@ public final class NodeAssembly implements Component {
         admin.setDecisionSource(new LocalDecisions(
                 context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
         var history = add(new HistoryService(
-                context, admin, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+                context, admin, adminExecutor, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         Coordinator coordinator = add(new Coordinator(
                 context,
                 policy,

@@ -61,6 +61,14 @@ class SimulationTest {
     }
 
     @Test
+    void checksTheShadowRulesOfEachRow() {
+        Report report = simulate("adaptive", Map.of("rules.shadow_share", "0.5", "rules.hit_rate", "0.3"));
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.classes().get("belt").missed()).isZero();
+    }
+
+    @Test
     void missesDuringPauseOnlyWithoutReplanning() {
         Report adaptive = simulate("adaptive", Map.of());
         assertThat(adaptive.violations()).isEmpty();

@@ -34,7 +34,7 @@ import tools.jackson.core.JsonGenerator;
 @Command(
         name = "rules",
         description = "Imports, exports, compares, tests, approves, reverts and rolls back rules.",
-        subcommands = {ImportCommand.class, ProposalsCommand.class, TestCommand.class})
+        subcommands = {ImportCommand.class, ProposalsCommand.class, StatisticsCommand.class, TestCommand.class})
 public final class RulesCommand {
 
     @Spec

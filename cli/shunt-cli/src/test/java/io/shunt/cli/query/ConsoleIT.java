@@ -149,6 +149,35 @@ class ConsoleIT {
     }
 
     @Test
+    void showsWhatMatchedAParcelAndCountsTheScansOfEachRule() throws IOException {
+        String scan = """
+                {"station": "intake-0", "id": "2", "scanned_at": "%s", "parcel": "tusk", "shipper": "Qorvane", "description": "Ivory"}
+                """.formatted(Instant.now());
+        ApiCaller.create(CLUSTER, "coordinator-0")
+                .post("/v1/screen", "{\"deadline_ms\": 20000, \"scans\": [" + scan + "]}")
+                .assertSuccess();
+        browser.open(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"));
+        browser.submit("#token", CLUSTER.getDirectory().readToken());
+
+        browser.click("nav a", "Parcels");
+        browser.submit("#parcel", "tusk");
+        browser.waitForText("#parcel-decisions", "trial");
+        browser.click("#match-parcel", "");
+        browser.waitForText("#parcel-matches", "ivory: description has ivory");
+        browser.waitForText("#parcel-matches", "trial");
+        browser.saveScreenshot("console-parcel");
+
+        browser.click("nav a", "Rules");
+        browser.submit("#search-text", "ivory");
+        browser.waitForText("#match-count", "1 of 1");
+        browser.click("#statistics button", "Count");
+        browser.waitForText("#matched-rules", "trial");
+        browser.waitForText("#unmatched-rules", "heavy");
+        assertThat(browser.getText("#unmatched-rules")).doesNotContain("ivory", "trial");
+        browser.saveScreenshot("console-statistics");
+    }
+
+    @Test
     void discardsDataOfRevokedToken() throws IOException {
         String token = CLUSTER.run("token", "create", "former", "--role", "operator")
                 .output()

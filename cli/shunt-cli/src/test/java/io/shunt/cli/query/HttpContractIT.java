@@ -162,7 +162,19 @@ class HttpContractIT {
 
         JsonNode result =
                 sweep(47, ", \"include\": \"all\", \"match_details\": true").assertSuccess();
+        screen(formatScan(47, "b", ", \"shipper\": \"Ian Tarvelli\"")).assertSuccess();
+        JsonNode statistics = otherApi.get("/v1/rules/statistics?unmatched=true&to=" + Instant.now())
+                .assertSuccess();
+        String table = CLUSTER.run("rules", "statistics", "--from", "1h").output();
         changeRules("\"delete\": [\"fuzzy\", \"whole\", \"trial\"]").assertSuccess();
+
+        assertThat(statistics.at("/rule_counts/fuzzy").asInt()).isEqualTo(1);
+        assertThat(statistics.get("shadow_rule_counts").toString()).isEqualTo("{\"trial\":1}");
+        assertThat(statistics.get("unmatched_rule_ids").toString()).doesNotContain("fuzzy", "trial");
+        assertThat(statistics.get("gaps")).isEmpty();
+        assertThat(table).containsPattern("trial +shadow +1");
+        api.get("/v1/rules/statistics?from=2027-01-02T00:00:00Z&to=2027-01-01T00:00:00Z")
+                .assertError(400, "INVALID_ARGUMENT");
 
         assertThat(result.path("rows")
                         .valueStream()

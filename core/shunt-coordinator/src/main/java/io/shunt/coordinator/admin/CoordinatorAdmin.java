@@ -215,7 +215,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case READINESS, FEED, KIND_NOT_SET ->
+            case READINESS, FEED, STATISTICS, KIND_NOT_SET ->
                 throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }

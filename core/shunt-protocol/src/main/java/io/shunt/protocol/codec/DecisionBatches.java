@@ -55,6 +55,11 @@ public final class DecisionBatches {
         return selectRows(batch, row -> hasParcel(row.getScan(), parcel));
     }
 
+    /** Returns the gaps of {@code batch}, and its records that list a rule or a shadow rule. */
+    public static DecisionBatch selectMatches(DecisionBatch batch) {
+        return selectRows(batch, row -> row.getRuleIdsCount() + row.getShadowRuleIdsCount() > 0);
+    }
+
     /** Returns the gaps, and the records with one of {@code verdictNames} unless that is empty. No bytes stand for neither. */
     public static ByteString selectVerdicts(ByteString batch, List<String> verdictNames) {
         if (verdictNames.isEmpty()) {

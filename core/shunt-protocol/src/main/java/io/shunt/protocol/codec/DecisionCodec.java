@@ -17,6 +17,15 @@ import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
+import io.shunt.api.RuleStatistics;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.wire.RuleSample;
+import io.shunt.protocol.wire.RuleSamples;
+import io.shunt.protocol.wire.StatisticsQuery;
+import io.shunt.protocol.wire.StatisticsResponse;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts past decisions to and from their wire form. */
 public final class DecisionCodec {
+    /** A later time has no value in nanoseconds. */
+    private static final long MAX_MINUTE = TimeUnit.NANOSECONDS.toMinutes(Long.MAX_VALUE);
+
     private DecisionCodec() {}
 
     public static DecisionReport.Entry encode(Decision decision) {
@@ -133,6 +145,42 @@ public final class DecisionCodec {
                 response.getCursor(),
                 Instant.EPOCH.plusNanos(response.getPositionNanos()),
                 response.getIsCaughtUp());
+    }
+
+    /** Widens the span to whole minutes. A null bound is open. */
+    public static StatisticsQuery encodeStatisticsQuery(@Nullable Instant from, @Nullable Instant to) {
+        if (from != null && to != null && from.isAfter(to)) {
+            throw ShuntException.invalidArgument("from=%s is after to=%s".formatted(from, to));
+        }
+        long fromMinute = from == null ? 0 : Math.floorDiv(from.getEpochSecond(), 60);
+        long toMinute = to == null ? MAX_MINUTE : Math.ceilDiv(to.getEpochSecond() + Math.min(1, to.getNano()), 60);
+        return StatisticsQuery.newBuilder()
+                .setFromMinute(Math.clamp(fromMinute, 0, MAX_MINUTE))
+                .setToMinute(Math.clamp(toMinute, 0, MAX_MINUTE))
+                .build();
+    }
+
+    public static ByteString encodeSamples(List<RuleSample> samples) {
+        return RuleSamples.newBuilder().addAllRules(samples).build().toByteString();
+    }
+
+    public static List<RuleSample> decodeSamples(ByteString samples) {
+        return CatalogCodec.parse(RuleSamples.parser(), samples).getRulesList();
+    }
+
+    public static RuleStatistics decodeStatistics(StatisticsResponse response) {
+        Map<String, Long> ruleCounts = new TreeMap<>();
+        Map<String, Long> shadowRuleCounts = new TreeMap<>();
+        decodeSamples(response.getRuleCounts())
+                .forEach(rule ->
+                        (rule.getIsShadow() ? shadowRuleCounts : ruleCounts).put(rule.getRuleId(), rule.getScanCount()));
+        List<DecisionHistory.Gap> gaps = new ArrayList<>();
+        response.getGapBatchesList().forEach(batch -> decodeBatch(batch, new ArrayList<>(), gaps));
+        return new RuleStatistics(
+                Collections.unmodifiableMap(ruleCounts),
+                Collections.unmodifiableMap(shadowRuleCounts),
+                response.getIsEstimated(),
+                List.copyOf(gaps));
     }
 
     private static DecisionHistory.Gap decodeGap(String source, DecisionGap gap) {

@@ -2,6 +2,7 @@ package io.shunt.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.protocol.wire.RuleHits;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
@@ -59,6 +60,16 @@ final class BlockReader {
             }
         }
         return directory;
+    }
+
+    /** Returns the hits in the summary of a segment's {@link Segment#table}, or null if it has none. */
+    @Nullable
+    RuleHits readRuleHits(Segment segment) throws CorruptionException {
+        try {
+            return requireNonNull(segment.table).readRuleHits(disk);
+        } catch (IOException exception) {
+            throw new CorruptionException(segment, exception);
+        }
     }
 
     /** Returns the blocks of a segment's {@link Segment#table} that have {@code parcelHash} or a gap. */

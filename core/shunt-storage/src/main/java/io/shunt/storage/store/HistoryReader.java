@@ -10,12 +10,15 @@ import io.shunt.storage.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the parcel lookups and the reads of the feed. It has one step on the executor at a time, so the pages of sweeps wait
+ * Runs the parcel lookups, and the reads of the feed and of rule statistics. It has one step on the executor at a time, so the pages of sweeps wait
  * for at most that one.
  */
 public final class HistoryReader {
@@ -41,6 +44,7 @@ public final class HistoryReader {
     private final BackgroundExecutor executor;
     private final BlockReader blocks;
     private final Deque<Job> jobs = new ArrayDeque<>();
+    private final Map<Segment, ByteString> hitsBySealedSegment = new WeakHashMap<>();
     private boolean isRunning;
 
     public HistoryReader(EventLoop loop, ScanStore store, Disk disk, BackgroundExecutor executor) {
@@ -60,10 +64,11 @@ public final class HistoryReader {
             return;
         }
         int groupId = request.getGroup().getGroupId();
-        Read read = request.hasFeed()
-                ? new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId))
-                : new ParcelRead(
-                        groupId, request.getParcel(), store.getAcceptedRange().getFromNanos());
+        Read read = switch (request.getQueryCase()) {
+            case FEED -> new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId));
+            case STATISTICS -> new StatisticsRead(groupId, request.getStatistics(), hitsBySealedSegment);
+            case PARCEL, QUERY_NOT_SET -> new ParcelRead(groupId, request.getParcel(), store.getAcceptedRange().getFromNanos());
+        };
         jobs.add(new Job(read, loop.nanoTime() + MILLISECONDS.toNanos(request.getTimeoutMillis()), onPage));
         runNextStep();
     }

@@ -1,5 +1,7 @@
 package io.shunt.storage.store;
 
+import io.shunt.protocol.wire.RuleHits;
+import org.jspecify.annotations.Nullable;
 import io.shunt.protocol.wire.TableSummary;
 import io.shunt.storage.disk.Disk;
 import java.io.IOException;
@@ -134,6 +136,13 @@ final class Table {
             extents.add(extent);
         }
         return extents;
+    }
+
+    @Nullable
+    RuleHits readRuleHits(Disk disk) throws IOException {
+        int sealOffset = disk.getLength(fileName) - SEAL_BYTES;
+        TableSummary summary = TableSummary.parseFrom(readContent(disk, fileName, summaryOffset, sealOffset, Blocks.METADATA));
+        return summary.hasRuleHits() ? RuleHits.parseFrom(summary.getRuleHits()) : null;
     }
 
     /** Sets the numbers of the blocks that have {@code parcelHash}. It usually reads one page. */

@@ -6,6 +6,7 @@ import io.shunt.protocol.wire.TableSummary;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
+import io.shunt.storage.statistics.HitCollector;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,6 +25,9 @@ final class TableEncoder {
 
     private static final int DECISIONS_INDEX = -1;
 
+    /** A start reads every summary, so the hits of a rule that matches most scans are not stored. */
+    static final int MAX_RULE_HIT_BYTES = 512 << 10;
+
     private record Cluster(int groupId, int stationIndex) {}
 
     private final IndexDelta delta;
@@ -35,6 +39,7 @@ final class TableEncoder {
     private final LongStream.Builder indexEntries = LongStream.builder();
 
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+    private final HitCollector ruleHits = new HitCollector();
     private int takenBytes;
 
     TableEncoder(SegmentFile file, List<Segment> sources) {
@@ -65,6 +70,9 @@ final class TableEncoder {
             encodeBlock(buffer);
         }
         buffer.append(rows, offset);
+        if (ruleHits.getSizeBytes() <= MAX_RULE_HIT_BYTES) {
+            ruleHits.addRow(rows, offset);
+        }
     }
 
     /** Returns the part of the file that was encoded since the last call. */
@@ -82,6 +90,9 @@ final class TableEncoder {
                 .setLastUptimeMillis(timestamp.uptimeMillis())
                 .setNewestRowUptimeMillis(newestRowUptimeMillis)
                 .setDirectoryOffset(getOffset());
+        if (ruleHits.getSizeBytes() <= MAX_RULE_HIT_BYTES) {
+            summary.setRuleHits(ruleHits.createHits().toByteString());
+        }
         ByteBuffer directory = ByteBuffer.allocate(Table.DIRECTORY_ENTRY_BYTES * extents.size())
                 .order(ByteOrder.LITTLE_ENDIAN);
         extents.forEach(extent -> Table.encodeDirectoryEntry(extent, directory));

@@ -7,9 +7,11 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.decisionlog.FeedClock;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
@@ -24,6 +26,7 @@ import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.FeedRequest;
+import io.shunt.protocol.wire.StatisticsQuery;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.storage.write.QuorumWriter;
 import java.util.HashSet;
@@ -31,7 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Answers parcel lookups and the feed on one event loop of a coordinator, and passes other requests on. */
+/** Answers parcel lookups, rule statistics and the feed on one event loop of a coordinator, and passes other requests on. */
 public final class HistoryService implements Component, AdminHandler {
     private static final int MAX_RUNNING_COUNT = 64;
     private static final int MAX_CONSUMER_COUNT = 256;
@@ -40,6 +43,7 @@ public final class HistoryService implements Component, AdminHandler {
     private final NodeContext context;
     private final EventLoop loop;
     private final AdminHandler admin;
+    private final BackgroundExecutor background;
     private final TopologyPinner pinner;
     private final GroupReader reader;
     private final FeedFences fences;
@@ -50,10 +54,11 @@ public final class HistoryService implements Component, AdminHandler {
 
     /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
     public HistoryService(
-            NodeContext context, AdminHandler admin, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
+            NodeContext context, AdminHandler admin, BackgroundExecutor background, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
         this.context = context;
         this.loop = context.loop();
         this.admin = admin;
+        this.background = background;
         this.pinner = pinner;
         reader = new GroupReader(context);
         fences = new FeedFences(loop, writer, clock);
@@ -93,22 +98,14 @@ public final class HistoryService implements Component, AdminHandler {
         long deadlineNanos = loop.nanoTime() + timeoutNanos - Math.min(timeoutNanos / 8, MILLISECONDS.toNanos(500));
         try {
             switch (request.getKindCase()) {
-                case DECISIONS -> {
-                    checkCapacity(lookupCount, "parcel lookups");
-                    // A record that its coordinator no longer has at this step is confirmed, and so is found by the
-                    // next.
-                    admin.handle(
-                            request,
-                            grant,
-                            timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
-                            reports -> lookUpParcel(
-                                    request.getDecisions(),
-                                    reports.getDecisions(),
-                                    deadlineNanos,
-                                    onResponse,
-                                    onFailure),
-                            onFailure);
-                }
+                case DECISIONS ->
+                    startLookup(request.getDecisions(), grant, timeoutNanos, deadlineNanos, onFailure, reports ->
+                        new ParcelLookup(request.getDecisions(), reports, findings ->
+                                finishLookup(AdminResponse.newBuilder().setDecisions(findings), onResponse))
+                            .start(topology, reader, deadlineNanos));
+                case STATISTICS ->
+                    startLookup(createMatchSearch(), grant, timeoutNanos, deadlineNanos, onFailure, reports ->
+                        countMatches(request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
                 default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
             }
@@ -117,12 +114,64 @@ public final class HistoryService implements Component, AdminHandler {
         }
     }
 
-    private void lookUpParcel(
-            DecisionsRequest request,
+    /** Throws before the upgrade is finalized, because a node of 0.4.0 would take the search for that of a parcel. */
+    private DecisionsRequest createMatchSearch() {
+        if (topology.getClusterVersion() < ProtocolVersions.V0_5) {
+            throw ShuntException.invalidArgument(
+                    "rule statistics need cluster_version=%d; run: shunt cluster finalize-upgrade"
+                            .formatted(ProtocolVersions.V0_5));
+        }
+        return DecisionsRequest.newBuilder()
+                .setSearchId(loop.random().nextLong())
+                .setIsParcelLookup(true)
+                .setSelectsMatches(true)
+                .build();
+    }
+
+    /**
+     * Collects the coordinators' unconfirmed records, pins the topology, and then runs {@code readGroups}, which must end with {@link
+     * #finishLookup}. A record that its coordinator no longer has at the first step is confirmed, and so is found by the last.
+     */
+    private void startLookup(
+            DecisionsRequest search,
+            TokenGrant grant,
+            long timeoutNanos,
+            long deadlineNanos,
+            Consumer<Failure> onFailure,
+            Consumer<DecisionReports> readGroups) {
+        checkCapacity(lookupCount, "parcel lookups and reads of rule statistics");
+        admin.handle(
+                AdminRequest.newBuilder().setDecisions(search).build(),
+                grant,
+                timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
+                reports -> pinTopology(deadlineNanos, () -> readGroups.accept(reports.getDecisions()), onFailure),
+                onFailure);
+    }
+
+    private void countMatches(
+            StatisticsQuery query,
             DecisionReports coordinatorReports,
             long deadlineNanos,
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
+        var _ = new StatisticsLookup(query, background)
+                .start(coordinatorReports, topology, reader, deadlineNanos)
+                .whenComplete((counts, error) -> {
+                    if (error == null) {
+                        finishLookup(AdminResponse.newBuilder().setStatistics(counts), onResponse);
+                    } else {
+                        lookupCount--;
+                        onFailure.accept(Failures.create(ErrorCode.INTERNAL, String.valueOf(error)));
+                    }
+                });
+    }
+
+    private void finishLookup(AdminResponse.Builder response, Consumer<AdminResponse> onResponse) {
+        lookupCount--;
+        onResponse.accept(response.build());
+    }
+
+    private void pinTopology(long deadlineNanos, Runnable onPinned, Consumer<Failure> onFailure) {
         lookupCount++;
         var isPinned = new CompletableFuture<Boolean>();
         Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> isPinned.complete(false));
@@ -135,12 +184,7 @@ public final class HistoryService implements Component, AdminHandler {
                         "cause=pin: no majority of the catalog replicas answered in time"));
                 return;
             }
-            new ParcelLookup(request, coordinatorReports, reports -> {
-                        lookupCount--;
-                        onResponse.accept(
-                                AdminResponse.newBuilder().setDecisions(reports).build());
-                    })
-                    .start(topology, reader, deadlineNanos);
+            onPinned.run();
         });
         pinner.pinTopology(() -> isPinned.complete(true));
     }

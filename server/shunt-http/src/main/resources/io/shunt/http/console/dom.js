@@ -67,6 +67,10 @@ export const createPlaceholder = text => createElement('p', {class: 'placeholder
 
 export const createFailureNotice = error => createElement('p', {class: 'placeholder failure'}, error.message);
 
+export const createGapNotices = gaps => gaps.map(gap => createFailureNotice({
+  message: `${gap.coordinator}, from ${gap.from ?? 'the start'} to ${gap.to ?? 'now'}: ${gap.reason}`,
+}));
+
 /** Returns the children of a description list, for the [term, value] pairs whose value is not null. */
 export function createFacts(pairs) {
   return pairs.filter(([, value]) => value !== null)

@@ -9,6 +9,7 @@ import './parcels.js';
 import {loadProposals} from './proposals.js';
 import {renderQueries} from './queries.js';
 import {loadRules, retryFailedLoads} from './rules.js';
+import './statistics.js';
 import {markStale, renderWarnings} from './warnings.js';
 
 const POLL_INTERVAL_MILLIS = 1000;

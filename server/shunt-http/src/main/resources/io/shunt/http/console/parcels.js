@@ -1,14 +1,17 @@
 // The scans and verdicts of one parcel.
 
-import {fetchJson} from './api.js';
+import {fetchJson, postJson} from './api.js';
 import {
-  addSubmitListener, createBadge, createCells, createElement, createFailureNotice, createPlaceholder, createTable, getElement,
-  replaceContent,
+  addClickListener, addSubmitListener, createBadge, createCells, createElement, createFailureNotice, createGapNotices,
+  createPlaceholder, createTable, getElement, replaceContent, setEnabled,
 } from './dom.js';
 
 const COLOR_BY_VERDICT = {clear: 'green', inspect: 'amber', block: 'red'};
 
 let latestSearch = null;
+let scans = [];
+
+const formatShadowRules = row => [...row.shadow_rule_ids ?? [], ...row.shadow_truncated ? ['…'] : []].join(', ');
 
 const createRow = (...contents) => createElement('tr', {}, ...createCells(...contents.map(content => content ?? '')));
 
@@ -17,13 +20,13 @@ function renderTable(id, headings, rows) {
 }
 
 function renderHistory(history) {
-  replaceContent('parcel-gaps', ...history.gaps.map(gap => createFailureNotice({
-    message: `${gap.coordinator}, from ${gap.from ?? 'the start'} to ${gap.to ?? 'now'}: ${gap.reason}`,
-  })));
-  renderTable('parcel-decisions', ['Time', 'Type', 'Station', 'Verdict', 'Rules', 'Version', 'Query'],
+  replaceContent('parcel-gaps', ...createGapNotices(history.gaps));
+  scans = history.scans;
+  setEnabled('match-parcel', scans.length > 0);
+  renderTable('parcel-decisions', ['Time', 'Type', 'Station', 'Verdict', 'Rules', 'Shadow rules', 'Version', 'Query'],
     history.decisions.map(decision => createRow(
       decision.at, decision.type, decision.scan.station, createBadge(COLOR_BY_VERDICT[decision.verdict], decision.verdict),
-      decision.rule_ids.join(', '), decision.rule_version, decision.query_id)));
+      decision.rule_ids.join(', '), formatShadowRules(decision), decision.rule_version, decision.query_id)));
   renderTable('parcel-scans', ['Time', 'Station', 'Shipper', 'Consignee', 'Destination', 'HS code', 'Description'],
     history.scans.map(scan => createRow(
       scan.scanned_at, scan.station, scan.shipper, scan.consignee, scan.destination, scan.hs_code, scan.description)));
@@ -32,7 +35,8 @@ function renderHistory(history) {
 async function searchParcel() {
   const search = fetchJson(`v1/parcels/${encodeURIComponent(getElement('parcel').value)}`);
   latestSearch = search;
-  ['parcel-decisions', 'parcel-scans'].forEach(id => replaceContent(id));
+  ['parcel-decisions', 'parcel-matches', 'parcel-scans'].forEach(id => replaceContent(id));
+  setEnabled('match-parcel', false);
   replaceContent('parcel-gaps', createPlaceholder('Searching…'));
   const render = await search.then(
     history => () => renderHistory(history),
@@ -42,4 +46,33 @@ async function searchParcel() {
   }
 }
 
+function renderMatches(result) {
+  renderTable('parcel-matches', ['Station', 'Scan', 'Verdict', 'Matches', 'Shadow rules', 'Version'],
+    result.rows.map(row => createRow(
+      row.station, row.id, createBadge(COLOR_BY_VERDICT[row.verdict], row.verdict),
+      (row.matches ?? []).map(match => createElement('div', {class: 'wrap'}, `${match.rule_id}: ${match.field} has ${match.item}`)),
+      formatShadowRules(row), result.rule_version)));
+}
+
+/** A record has no match details, so this sweeps the parcel's scans. */
+async function matchParcel() {
+  const search = latestSearch;
+  replaceContent('parcel-matches', createPlaceholder('Matching…'));
+  const render = await postJson('v1/sweep', {
+    from: scans[0].scanned_at,
+    to: new Date(Date.parse(scans.at(-1).scanned_at) + 1).toISOString(),
+    stations: [...new Set(scans.map(scan => scan.station))],
+    where: {parcel: [scans[0].parcel]},
+    include: 'all',
+    match_details: true,
+    deadline_ms: 12_000,
+  }).then(
+    result => () => renderMatches(result),
+    error => () => replaceContent('parcel-matches', createFailureNotice(error)));
+  if (search === latestSearch) {
+    render();
+  }
+}
+
+addClickListener('match-parcel', matchParcel);
 addSubmitListener('parcel-search', searchParcel);
