@@ -21,12 +21,6 @@ final class FuzzySearch {
     private static final int SPLIT_KIND = PART_COUNT + 1;
     private static final int KIND_COUNT = PART_COUNT + 2;
 
-    /**
-     * Every long phrase keeps this many letters intact after an edit in each part: its last ones for the first part, and otherwise
-     * its first. The filter marks these affixes, so that most runs of tokens need no probe.
-     */
-    private static final int[] AFFIX_LENGTHS = {7, 4, 8};
-
     /** A hash rotates by this much for each letter. It is odd, so that 64 letters in a row have distinct rotations. */
     private static final int ROTATION = 7;
 
@@ -37,9 +31,6 @@ final class FuzzySearch {
 
     /** The number of letters before each token, and then that of all. */
     private final IntList tokenOffsets = new IntList();
-
-    /** For each of {@link #tokenOffsets}, a bit for each part whose affix may start or, for the first part, end there. */
-    private final IntList affixMasks = new IntList();
 
     /** Passes {@code phrase} once for each of its keys, whose index follows the marker as a control character. */
     static void forEachEditedPhrase(String phrase, Consumer<String> action) {
@@ -64,18 +55,6 @@ final class FuzzySearch {
         long hash = hashLetters(
                 phrases, start, end, getPrefixLength(length, keyIndex), length - getSuffixLength(length, keyIndex));
         return computeKey(keyIndex, hash, length);
-    }
-
-    /** Marks the affix of a long {@link NameScope#EDITED} phrase, from the index after its marker. */
-    static void markAffix(CharSequence phrases, int start, int end, KeyFilter filter) {
-        int length = NormalizedText.countLetters(phrases, start, end);
-        if (length > MAX_SHORT_LENGTH) {
-            int part = phrases.charAt(start);
-            long hash = part == 0
-                    ? hashLetters(phrases, start, end, 0, length - AFFIX_LENGTHS[part])
-                    : hashLetters(phrases, start, end, AFFIX_LENGTHS[part], length);
-            filter.addPrefix(computeKey(part, hash, 0));
-        }
     }
 
     /** Returns the hash of a phrase's letters without those from {@code omittedStart} to {@code omittedEnd}. */
@@ -108,15 +87,13 @@ final class FuzzySearch {
     /** Probes the runs of tokens that span the gap after {@code gapOffset} letters, or all runs if that is negative. */
     private void probeRuns(NormalizedText text, int gapOffset, KeyFilter filter, IntList keys) {
         loadText(text);
-        findAffixes(filter);
         int tokenCount = tokenOffsets.size() - 1;
         int maxLength = filter.getMaxFuzzyLength() + 1;
         for (int first = 0; first < tokenCount && (gapOffset < 0 || tokenOffsets.get(first) < gapOffset); first++) {
             int start = tokenOffsets.get(first);
             for (int next = first + 1; next <= tokenCount && tokenOffsets.get(next) - start <= maxLength; next++) {
                 if (tokenOffsets.get(next) > gapOffset) {
-                    int partMask = (affixMasks.get(next) & 1) | (affixMasks.get(first) & ~1);
-                    probeRun(start, tokenOffsets.get(next), partMask, filter, keys);
+                    probeRun(start, tokenOffsets.get(next), filter, keys);
                 }
             }
             if (first + 2 < tokenCount) {
@@ -129,23 +106,7 @@ final class FuzzySearch {
         }
     }
 
-    private void findAffixes(KeyFilter filter) {
-        affixMasks.clear();
-        int letterCount = tokenOffsets.get(tokenOffsets.size() - 1);
-        for (int index = 0; index < tokenOffsets.size(); index++) {
-            int mask = 0;
-            for (int part = 0; part < PART_COUNT && letterCount >= MAX_SHORT_LENGTH; part++) {
-                int start = tokenOffsets.get(index) - (part == 0 ? AFFIX_LENGTHS[part] : 0);
-                int end = start + AFFIX_LENGTHS[part];
-                if (start >= 0 && end <= letterCount && filter.hasPrefix(computeKey(part, getHash(start, end, end, end), 0))) {
-                    mask |= 1 << part;
-                }
-            }
-            affixMasks.add(mask);
-        }
-    }
-
-    private void probeRun(int start, int end, int partMask, KeyFilter filter, IntList keys) {
+    private void probeRun(int start, int end, KeyFilter filter, IntList keys) {
         int runLength = end - start;
         if (runLength >= NameEdits.MIN_WORD_LENGTH - 1 && runLength <= MAX_SHORT_LENGTH + 1) {
             filter.probeKey(computeKey(SHORT_KIND, getHash(start, end, end, end), runLength), keys);
@@ -153,9 +114,8 @@ final class FuzzySearch {
                 filter.probeKey(computeKey(SHORT_KIND, getHash(start, offset, offset + 1, end), runLength - 1), keys);
             }
         }
-        for (int mask = partMask; mask != 0; mask &= mask - 1) {
-            int part = Integer.numberOfTrailingZeros(mask);
-            for (int length = Math.max(MAX_SHORT_LENGTH + 1, runLength - 1); length <= runLength + 1; length++) {
+        for (int length = Math.max(MAX_SHORT_LENGTH + 1, runLength - 1); length <= runLength + 1; length++) {
+            for (int part = 0; part < PART_COUNT; part++) {
                 long hash =
                         getHash(start, start + getPrefixLength(length, part), end - getSuffixLength(length, part), end);
                 filter.probeKey(computeKey(part, hash, length), keys);

@@ -95,7 +95,7 @@ final class KeyFilter {
         words[getWordIndex(key)] |= getKeyBits(key);
     }
 
-    void addPrefix(int key) {
+    private void addPrefix(int key) {
         words[getWordIndex(key)] |= getPrefixBits(key);
     }
 
@@ -108,9 +108,6 @@ final class KeyFilter {
                 hasLongName = true;
             } else {
                 maxFuzzyLength = Math.max(maxFuzzyLength, NormalizedText.countLetters(phrases, start, end));
-            }
-            if (scope == NameScope.EDITED) {
-                FuzzySearch.markAffix(phrases, start + 1, end, this);
             }
             return;
         }

@@ -69,9 +69,6 @@ enum NameScope {
                         || (field.containsInverted(phrases, start, end)
                                 && field.countLetters(0) == NormalizedText.countLetters(phrases, start, end));
             case EDITED, SPLIT -> {
-                if (!field.mayHaveAllButOneLetter(phrases, start, end)) {
-                    yield false;
-                }
                 NormalizedText inversion = field.findInversion();
                 yield isFuzzyMatch(field, phrases, start, end)
                         || (inversion != null && isFuzzyMatch(inversion, phrases, start, end));

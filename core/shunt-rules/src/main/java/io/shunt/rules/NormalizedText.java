@@ -52,9 +52,6 @@ final class NormalizedText {
     /** Computed on first use. */
     private @Nullable NormalizedText inversion;
 
-    /** Bit {@code c % 64} is set for each character {@code c}, or it is 0 before its first use. */
-    private long characterMask;
-
     private boolean readingsDiffer;
     private boolean hasCaselessLetter;
 
@@ -179,21 +176,6 @@ final class NormalizedText {
             }
         }
         return false;
-    }
-
-    /** Returns false if the text lacks more than one of the letters in a range of {@code phrases}, counted with repeats. */
-    boolean mayHaveAllButOneLetter(CharSequence phrases, int phraseStart, int phraseEnd) {
-        if (characterMask == 0) {
-            for (int index = 0; index < length; index++) {
-                characterMask |= 1L << characters[index];
-            }
-        }
-        int absentCount = 0;
-        for (int index = phraseStart; index < phraseEnd && absentCount <= 1; index++) {
-            char character = phrases.charAt(index);
-            absentCount += isGap(character) ? 0 : (int) (~characterMask >>> character) & 1;
-        }
-        return absentCount <= 1;
     }
 
     boolean isTokenStart(int index) {
