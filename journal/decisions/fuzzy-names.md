@@ -41,3 +41,15 @@ Nothing marks a name as a person's. Dropping words from every name would make `B
 Without a comma, the last word may be the only surname. The name without it must therefore be the whole field, or `Juan Carlos Garcia` would ban `Juan Carlos Lopez`.
 
 **Tests.** `NameMatchTest` compares the engine with the checker, which computes edit distances without keys. One author wrote both.
+
+## Two filters that gained too little
+
+A profile put 30% of a row into probes and 26% into candidates. "Filter fuzzy candidates by their affixes and letters" tried one filter for each, and "Remove the filters of fuzzy candidates" removed both.
+The variants ran in one process, in 61 alternating rounds, at a load of about 30. The table has the medians of two such runs.
+
+| Filter | Row, µs |
+| --- | --- |
+| None | 5.84, 5.14 |
+| No probe of a long run unless its first or last letters are those of a listed name | 5.91, 5.04 |
+| No comparison if the field lacks two of a candidate's letters | 5.57, 5.14 |
+| Both | 5.35, 5.09 |

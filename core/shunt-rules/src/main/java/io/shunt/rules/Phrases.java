@@ -31,6 +31,9 @@ final class Phrases {
     /** That of the name whose variants are being added. */
     private NameScope scope = NameScope.TOKENS;
 
+    /** Whether that name also matches after an edit or an omission. */
+    private boolean isFuzzy;
+
     private long remainingBytes;
 
     /** One item can expand to thousands of times its size, so the expansion ends when the phrases exceed {@code maxBytes}. */
@@ -98,8 +101,7 @@ final class Phrases {
     private void addVariant(String phrase, boolean isWithinCore) {
         addVariant(phrase);
         if (isWithinCore
-                && match == NameMatch.FUZZY
-                && scope == NameScope.TOKENS
+                && isFuzzy
                 && NameEdits.hasEditableWord(phrase)) {
             FuzzySearch.forEachEditedPhrase(phrase, this::addPhrase);
         }
@@ -146,7 +148,9 @@ final class Phrases {
 
     private void addParty(String name, NameScope nameScope) {
         scope = nameScope;
+        isFuzzy = match == NameMatch.FUZZY && scope == NameScope.TOKENS;
         addPartySpellings(name);
+        isFuzzy = false;
         if (version.isAtLeast(MatchingVersion.V5)) {
             for (String variant : WordVariants.listVariants(name)) {
                 if (!isTooLarge()) {
@@ -181,7 +185,7 @@ final class Phrases {
             if (reading.length() > 0 && field == RuleField.PARTY) {
                 addName(reading);
                 addLongName(reading);
-                if (match == NameMatch.FUZZY && scope == NameScope.TOKENS) {
+                if (isFuzzy) {
                     PersonalNames.forEachShortForm(reading, this::addPhrase);
                 }
             } else if (reading.length() > 0) {

@@ -60,17 +60,17 @@ final class ItemSpellings {
                             && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
                     .forEach(wholeNames::add);
         });
-        List<Text> readings = parseNames(names, matchingVersion).toList();
+        List<Text> readings = parseNames(names, matchingVersion >= 5).toList();
         return Stream.of(
                         readings.stream()
                                 .flatMap(PartyName::expandVariants)
                                 .map(text -> new PartyPattern(
                                         text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
-                        readings.stream().filter(_ -> match == NameMatch.FUZZY).flatMap(NaiveFuzzyNames::listPatterns),
+                        parseNames(match == NameMatch.FUZZY ? names : List.of(), /* hasWordVariants= */ false).flatMap(NaiveFuzzyNames::listPatterns),
                         readings.stream()
                                 .flatMap(PartyName::expandLongName)
                                 .map(text -> new PartyPattern(text, Scope.TRUNCATED)),
-                        parseNames(wholeNames, matchingVersion)
+                        parseNames(wholeNames, matchingVersion >= 5)
                                 .flatMap(PartyName::expandVariants)
                                 .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
                 .flatMap(patterns -> patterns)
@@ -122,9 +122,9 @@ final class ItemSpellings {
         return fragments;
     }
 
-    private static Stream<Text> parseNames(List<String> names, int matchingVersion) {
+    private static Stream<Text> parseNames(List<String> names, boolean hasWordVariants) {
         return parseSpellings(names.stream()
-                .flatMap(name -> matchingVersion >= 5 ? NaiveWordVariants.listSpellings(name) : Stream.of(name))
+                .flatMap(name -> hasWordVariants ? NaiveWordVariants.listSpellings(name) : Stream.of(name))
                 .flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
     }
 
