@@ -47,7 +47,24 @@ class MatcherUpgradeTest {
 
         assertThat(cluster.pin("coordinator-0"))
                 .extracting(Pin::ruleVersion, Pin::matchingVersion)
-                .containsExactly(2L, 4);
+                .containsExactly(2L, 5);
+    }
+
+    @Test
+    void clusterKeepsThePreviousReleasesMatcherUntilItsUpgradeIsFinalized() {
+        TestCluster unfinalized = TestCluster.createUnfinalized(3, 1);
+        unfinalized.upsert("a");
+        unfinalized.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(unfinalized.pin("coordinator-0"))
+                .extracting(Pin::ruleVersion, Pin::matchingVersion)
+                .containsExactly(1L, 4);
+
+        unfinalized.finalizeUpgrade();
+        unfinalized.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(unfinalized.pin("coordinator-0"))
+                .extracting(Pin::ruleVersion, Pin::matchingVersion)
+                .containsExactly(2L, 5);
     }
 
     @Test
@@ -79,7 +96,7 @@ class MatcherUpgradeTest {
             }
         }
 
-        assertThat(pins).extracting(Pin::matchingVersion).containsExactly(3, 4);
+        assertThat(pins).extracting(Pin::matchingVersion).containsExactly(3, 5);
         assertThat(verdictsByVersion).isEqualTo(Map.of(1L, Set.of(Verdict.CLEAR), 2L, Set.of(Verdict.BLOCK)));
         assertThat(cluster.workerById.values()).allMatch(worker -> worker.getNewestVersion() == 2);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules())

@@ -259,7 +259,7 @@ class RuleChangeTest {
                         .setVersion(2)
                         .setAuthor("maria")
                         .setComment("weekly list")
-                        .setMatchingVersion(4)
+                        .setMatchingVersion(5)
                         .setRuleCount(19)
                         .setAddedCount(1)
                         .setModifiedCount(1)

@@ -100,9 +100,7 @@ final class Phrases {
     /** A legal form is not edited, because the name matches without it. It would also give many names the same key. */
     private void addVariant(String phrase, boolean isWithinCore) {
         addVariant(phrase);
-        if (isWithinCore
-                && isFuzzy
-                && NameEdits.hasEditableWord(phrase)) {
+        if (isWithinCore && isFuzzy && NameEdits.hasEditableWord(phrase)) {
             FuzzySearch.forEachEditedPhrase(phrase, this::addPhrase);
         }
     }

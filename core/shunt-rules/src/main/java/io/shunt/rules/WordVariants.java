@@ -30,7 +30,8 @@ final class WordVariants {
             .collect(Collectors.toUnmodifiableMap(
                     Map.Entry::getKey,
                     Map.Entry::getValue,
-                    (first, second) -> Stream.concat(first.stream(), second.stream()).toList()));
+                    (first, second) ->
+                            Stream.concat(first.stream(), second.stream()).toList()));
 
     private static final int MIN_WORD_LENGTH = 3;
     private static final String UMLAUTS = "äöüåøÄÖÜÅØ";
@@ -69,8 +70,9 @@ final class WordVariants {
             while (end < name.length() && (name.charAt(end) >= 0x80 || Character.isLetterOrDigit(name.charAt(end)))) {
                 end++;
             }
-            List<String> variants = end - start < MIN_WORD_LENGTH ? null :
-                    VARIANTS_BY_WORD.get(name.substring(start, end).toLowerCase(Locale.ROOT));
+            List<String> variants = end - start < MIN_WORD_LENGTH
+                    ? null
+                    : VARIANTS_BY_WORD.get(name.substring(start, end).toLowerCase(Locale.ROOT));
             if (variants != null) {
                 words.add(new Word(start, end, variants));
             }

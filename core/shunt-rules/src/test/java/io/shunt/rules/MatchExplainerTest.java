@@ -58,7 +58,8 @@ class MatchExplainerTest {
                     .as("%s", scan)
                     .containsExactlyInAnyOrderElementsOf(rules.stream()
                             .filter(rule -> ruleIds.contains(rule.id()))
-                            .flatMap(rule -> NaiveDetails.listDetails(rule, scan, MatchingVersion.LATEST.getNumber()).stream())
+                            .flatMap(rule ->
+                                    NaiveDetails.listDetails(rule, scan, MatchingVersion.LATEST.getNumber()).stream())
                             .toList());
             assertThat(Set.copyOf(details.stream().map(MatchDetail::ruleId).toList()))
                     .isEqualTo(ruleIds);

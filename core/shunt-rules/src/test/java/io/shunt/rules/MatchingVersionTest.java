@@ -12,15 +12,15 @@ import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.protocol.ProtocolVersions;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -100,7 +100,8 @@ class MatchingVersionTest {
                 .toList();
 
         assertThat(findRuleIds(rules, MatchingVersion.V5, shippers))
-                .hasSizeGreaterThan(findRuleIds(rules, MatchingVersion.V4, shippers).size());
+                .hasSizeGreaterThan(
+                        findRuleIds(rules, MatchingVersion.V4, shippers).size());
     }
 
     @Test

@@ -144,7 +144,13 @@ class NameMatchTest {
     @Test
     void documentsTheWordLists() throws IOException {
         String page = Files.readString(Path.of("../../docs/matching-specification.md"));
-        Map.of("Organization words", PersonalNames.ORGANIZATION_WORDS, "Particles", PersonalNames.PARTICLES, "Word groups", WordVariants.GROUPS)
+        Map.of(
+                        "Organization words",
+                        PersonalNames.ORGANIZATION_WORDS,
+                        "Particles",
+                        PersonalNames.PARTICLES,
+                        "Word groups",
+                        WordVariants.GROUPS)
                 .forEach((heading, entries) -> {
                     String list = page.substring(page.indexOf("### " + heading)).split("```", -1)[1];
                     assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(entries);

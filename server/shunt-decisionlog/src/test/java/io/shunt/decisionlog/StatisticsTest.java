@@ -55,7 +55,8 @@ class StatisticsTest {
             cluster.runFor(Duration.ofSeconds(20));
         }
 
-        assertThat(cluster.getStatistics(start.plusSeconds(85), start.plusSeconds(86)).ruleCounts())
+        assertThat(cluster.getStatistics(start.plusSeconds(85), start.plusSeconds(86))
+                        .ruleCounts())
                 .isEqualTo(Map.of("ban", 3L));
         assertThat(cluster.getStatistics(start.plusSeconds(85), null).ruleCounts())
                 .isEqualTo(Map.of("ban", 6L));
@@ -142,7 +143,9 @@ class StatisticsTest {
         RuleStatistics statistics = cluster.getStatistics(start, null);
 
         assertThat(statistics.ruleCounts()).isEmpty();
-        assertThat(statistics.gaps()).map(DecisionHistory.Gap::reason).contains("the retention of these records has ended");
+        assertThat(statistics.gaps())
+                .map(DecisionHistory.Gap::reason)
+                .contains("the retention of these records has ended");
     }
 
     @Test

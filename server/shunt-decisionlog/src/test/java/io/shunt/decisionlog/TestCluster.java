@@ -153,7 +153,13 @@ final class TestCluster {
         AdminHandler admin = (request, _, _, onResponse, _) -> onResponse.accept(AdminResponse.newBuilder()
                 .setDecisions(DecisionReports.newBuilder().addReports(local.pollSearch(request.getDecisions())))
                 .build());
-        history = new HistoryService(context, admin, new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000), writer, clock, pinner);
+        history = new HistoryService(
+                context,
+                admin,
+                new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000),
+                writer,
+                clock,
+                pinner);
         components = List.of(writer, log, history);
         coordinator.start(topology, writer, clock, log, history);
         runFor(Duration.ofMillis(10));

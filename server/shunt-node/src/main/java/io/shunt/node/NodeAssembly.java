@@ -153,8 +153,7 @@ public final class NodeAssembly implements Component {
             add(new IntakeProber(context));
         }
         var adminExecutor = resources.createExecutor("admin");
-        var admin = add(new CoordinatorAdmin(
-                context, this::getUnreadyReason, adminExecutor, shared.admins()));
+        var admin = add(new CoordinatorAdmin(context, this::getUnreadyReason, adminExecutor, shared.admins()));
         List<QueryObserver> observers = new ArrayList<>(List.of(admin));
         observers.addAll(resources.createQueryObservers(context));
         var deltas = new DeltaService(

@@ -66,7 +66,8 @@ final class ItemSpellings {
                                 .flatMap(PartyName::expandVariants)
                                 .map(text -> new PartyPattern(
                                         text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
-                        parseNames(match == NameMatch.FUZZY ? names : List.of(), /* hasWordVariants= */ false).flatMap(NaiveFuzzyNames::listPatterns),
+                        parseNames(match == NameMatch.FUZZY ? names : List.of(), /* hasWordVariants= */ false)
+                                .flatMap(NaiveFuzzyNames::listPatterns),
                         readings.stream()
                                 .flatMap(PartyName::expandLongName)
                                 .map(text -> new PartyPattern(text, Scope.TRUNCATED)),

@@ -12,8 +12,9 @@ import java.util.stream.Stream;
 final class NaiveWordVariants {
     private static final Pattern WORD = Pattern.compile("[\\p{Alnum}\\P{ASCII}]+");
     private static final Pattern UMLAUT = Pattern.compile("[ÄÅÖØÜäåöøü]");
-    private static final List<List<String>> GROUPS =
-            WordLists.WORD_GROUPS.stream().map(group -> List.of(group.split(","))).toList();
+    private static final List<List<String>> GROUPS = WordLists.WORD_GROUPS.stream()
+            .map(group -> List.of(group.split(",")))
+            .toList();
 
     private NaiveWordVariants() {}
 

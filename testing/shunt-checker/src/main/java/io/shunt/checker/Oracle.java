@@ -33,7 +33,8 @@ final class Oracle {
         this.versions = versions;
         matcher = new NaiveMatcher(versions.getAllRules());
         previousMatcher = versions.getFirstMatchingVersion() == NaiveMatcher.LATEST_VERSION
-? null : new NaiveMatcher(versions.getAllRules(), versions.getFirstMatchingVersion());
+                ? null
+                : new NaiveMatcher(versions.getAllRules(), versions.getFirstMatchingVersion());
     }
 
     /** Returns the scores that a result under {@code content} reports. */
@@ -112,8 +113,10 @@ final class Oracle {
             scorers.forEach((name, scorer) -> scores.put(name, scorer.score(row.scan)));
             Map<String, Integer> highestScores = new HashMap<>(scores);
             onDemandScorers.forEach(name -> highestScores.put(name, Integer.MAX_VALUE));
-            evaluation = new Row.Evaluation(Map.copyOf(scores), matcher.findMatches(row.scan, highestScores),
-previousMatcher == null ? List.of() : previousMatcher.findMatches(row.scan, highestScores));
+            evaluation = new Row.Evaluation(
+                    Map.copyOf(scores),
+                    matcher.findMatches(row.scan, highestScores),
+                    previousMatcher == null ? List.of() : previousMatcher.findMatches(row.scan, highestScores));
             row.evaluation = evaluation;
         }
         return evaluation;

@@ -92,7 +92,8 @@ final class ResultCheck {
     }
 
     private void checkSweep(SweepRequest sweep, RowTable table, ClientClocks clocks) {
-        NaiveConditions where = sweep.where() == null ? null : NaiveConditions.parse(sweep.where(), content.matchingVersion());
+        NaiveConditions where =
+                sweep.where() == null ? null : NaiveConditions.parse(sweep.where(), content.matchingVersion());
         List<Row> selectedRows = table.findRows(sweep);
         selectedRows.removeIf(row -> clocks.isCertainlyBefore(query.getEnd(), row.sent)
                 || (where != null && !where.matches(ParsedScan.parse(row.scan), Map.of())));

@@ -81,7 +81,11 @@ final class VersionContents {
         List<ChangeRecord> unappliedChanges = new ArrayList<>(branch.unappliedChanges());
         unappliedChanges.remove(record);
         return new Branch(
-                ruleById, record.isMatcherUpgrade() ? NaiveMatcher.LATEST_VERSION : branch.matchingVersion(), unappliedChanges, Math.max(branch.earliestNanos(), record.startNanos()), predecessor);
+                ruleById,
+                record.isMatcherUpgrade() ? NaiveMatcher.LATEST_VERSION : branch.matchingVersion(),
+                unappliedChanges,
+                Math.max(branch.earliestNanos(), record.startNanos()),
+                predecessor);
     }
 
     private Content register(Branch branch, long version) {
@@ -89,7 +93,8 @@ final class VersionContents {
         for (Rule rule : branch.ruleById().values()) {
             contentIndexesByRule.computeIfAbsent(rule, _ -> new BitSet()).set(index);
         }
-        var content = new Content(index, version, branch.matchingVersion(), branch.ruleById().size(), branch.earliestNanos());
+        var content = new Content(
+                index, version, branch.matchingVersion(), branch.ruleById().size(), branch.earliestNanos());
         if (branch.predecessor() != null) {
             predecessorByContent.put(content, branch.predecessor());
         }

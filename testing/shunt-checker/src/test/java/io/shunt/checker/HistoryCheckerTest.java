@@ -123,12 +123,14 @@ class HistoryCheckerTest {
         "4, CLEAR, true"
     })
     void judgesEachRuleVersionWithItsOwnMatchingVersion(long version, Verdict verdict, boolean isViolation) {
-        Conditions conditions = Conditions.builder().party("Quorvane International").build();
+        Conditions conditions =
+                Conditions.builder().party("Quorvane International").build();
         publish(RuleChange.of(List.of(new Rule("name", Action.BLOCK, "", conditions)), List.of()), 2, 3);
         changes.add(ChangeRecord.ofMatcherUpgrade(4));
         changes.add(new ChangeRecord(createChange("later", "FR"), 5, 90, 4));
         Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P")
-                .shipper("Quorvane Intl").origin("GB")
+                .shipper("Quorvane Intl")
+                .origin("GB")
                 .build();
         QueryResult template = engine.screen(List.of(scan));
         ResultRow row = template.rows().getFirst();
@@ -140,7 +142,8 @@ class HistoryCheckerTest {
                 0,
                 Map.of(verdict, 1L),
                 Map.of("name", (long) ruleIds.size()),
-                List.of(new ResultRow(row.rowKey(), row.station(), row.id(), row.parcel(), verdict, ruleIds, row.scores())),
+                List.of(new ResultRow(
+                        row.rowKey(), row.station(), row.id(), row.parcel(), verdict, ruleIds, row.scores())),
                 null,
                 template.scorerDigest(),
                 List.of());

@@ -196,7 +196,8 @@ class NaiveMatcherTest {
                     .origin(random.nextBoolean() ? "gb" : "NO")
                     .build();
             List<Rule> expected = rules.stream()
-                    .filter(rule -> NaiveConditions.parse(rule.conditions(), NaiveMatcher.LATEST_VERSION).matches(ParsedScan.parse(scan), SCORES))
+                    .filter(rule -> NaiveConditions.parse(rule.conditions(), NaiveMatcher.LATEST_VERSION)
+                            .matches(ParsedScan.parse(scan), SCORES))
                     .toList();
             assertThat(matcher.findMatches(scan, SCORES)).isNotEmpty().isEqualTo(expected);
         }

@@ -96,11 +96,14 @@ final class QueryJson {
                         .map(JsonNode::stringValue)
                         .toList(),
                 readMap(row.required("scores"), Function.identity(), JsonNode::intValue),
-/* scan= */ null,
-/* previousVerdict= */ null,
-row.path("shadow_rule_ids").valueStream().map(JsonNode::stringValue).toList(),
-row.path("shadow_truncated").asBoolean(false),
-/* matches= */ List.of());
+                /* scan= */ null,
+                /* previousVerdict= */ null,
+                row.path("shadow_rule_ids")
+                        .valueStream()
+                        .map(JsonNode::stringValue)
+                        .toList(),
+                row.path("shadow_truncated").asBoolean(false),
+                /* matches= */ List.of());
     }
 
     private static Verdict parseVerdict(String text) {

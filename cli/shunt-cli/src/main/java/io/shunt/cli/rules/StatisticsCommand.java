@@ -48,8 +48,8 @@ final class StatisticsCommand implements Callable<Integer> {
         var table = new TextTable("RULE", "MODE", "SCANS");
         RuleStatistics statistics;
         try (ShuntClient client = connection.createClient()) {
-            statistics =
-                    client.getRuleStatistics(fromTime, toTime, Limits.MAX_DEADLINE).join();
+            statistics = client.getRuleStatistics(fromTime, toTime, Limits.MAX_DEADLINE)
+                    .join();
             if (listsUnmatched) {
                 for (Rule rule : client.getRules(Catalog.TIMEOUT).join().rules()) {
                     if (!statistics.hasMatch(rule.id())) {

@@ -59,7 +59,8 @@ final class DecisionCollector {
             long timeoutNanos,
             Consumer<AdminResponse> onResponse) {
         int parcelLength = request.getDecisions().getParcel().length();
-        if ((parcelLength == 0 && !request.getDecisions().getSelectsMatches()) || parcelLength > Limits.MAX_SCAN_FIELD_LENGTH) {
+        if ((parcelLength == 0 && !request.getDecisions().getSelectsMatches())
+                || parcelLength > Limits.MAX_SCAN_FIELD_LENGTH) {
             throw ShuntException.invalidArgument(
                     "parcel has length=%d, expected 1 to %d".formatted(parcelLength, Limits.MAX_SCAN_FIELD_LENGTH));
         }

@@ -7,7 +7,9 @@ import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ParcelHistory;
 import io.shunt.api.RuleMatcher;
+import io.shunt.api.RuleStatistics;
 import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.wire.DecisionGap;
@@ -17,18 +19,14 @@ import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
-import io.shunt.api.RuleStatistics;
-import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.RuleSample;
 import io.shunt.protocol.wire.RuleSamples;
 import io.shunt.protocol.wire.StatisticsQuery;
 import io.shunt.protocol.wire.StatisticsResponse;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -38,12 +36,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Converts past decisions to and from their wire form. */
 public final class DecisionCodec {
     /** A later time has no value in nanoseconds. */
-    private static final long MAX_MINUTE = TimeUnit.NANOSECONDS.toMinutes(Long.MAX_VALUE);
+    private static final long MAX_MINUTE = Long.MAX_VALUE / TimeUnit.MINUTES.toNanos(1);
 
     private DecisionCodec() {}
 
@@ -172,8 +172,8 @@ public final class DecisionCodec {
         Map<String, Long> ruleCounts = new TreeMap<>();
         Map<String, Long> shadowRuleCounts = new TreeMap<>();
         decodeSamples(response.getRuleCounts())
-                .forEach(rule ->
-                        (rule.getIsShadow() ? shadowRuleCounts : ruleCounts).put(rule.getRuleId(), rule.getScanCount()));
+                .forEach(rule -> (rule.getIsShadow() ? shadowRuleCounts : ruleCounts)
+                        .put(rule.getRuleId(), rule.getScanCount()));
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
         response.getGapBatchesList().forEach(batch -> decodeBatch(batch, new ArrayList<>(), gaps));
         return new RuleStatistics(

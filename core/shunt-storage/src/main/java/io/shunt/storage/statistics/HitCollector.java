@@ -123,7 +123,10 @@ public final class HitCollector {
             }
             if (row.getIsShadowTruncated() || row.getOmittedRuleCount() > 0) {
                 Instant start = Instant.ofEpochSecond(60 * minute);
-                addGap(groupId, coordinator, DecisionCodec.encodeGap(start, start.plusMillis(59_999), TRUNCATED_REASON));
+                addGap(
+                        groupId,
+                        coordinator,
+                        DecisionCodec.encodeGap(start, start.plusMillis(59_999), TRUNCATED_REASON));
             }
         }
     }
@@ -144,7 +147,8 @@ public final class HitCollector {
 
     private void addGap(int groupId, String coordinator, DecisionGap gap) {
         ByteString batch = DecisionBatches.encodeGapBatch(coordinator, gap);
-        if (gaps.add(RuleHits.Gap.newBuilder().setGroupId(groupId).setBatch(batch).build())) {
+        if (gaps.add(
+                RuleHits.Gap.newBuilder().setGroupId(groupId).setBatch(batch).build())) {
             sizeBytes += ENTRY_OVERHEAD_BYTES + batch.size();
         }
     }

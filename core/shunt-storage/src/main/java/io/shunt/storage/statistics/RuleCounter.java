@@ -57,7 +57,8 @@ public final class RuleCounter {
     /** Returns the count of each rule without keys. */
     public List<RuleSample> createCounts() {
         return sampleByRule.entrySet().stream()
-                .map(entry -> encodeRule(entry.getKey(), entry.getValue().countKeys()).build())
+                .map(entry ->
+                        encodeRule(entry.getKey(), entry.getValue().countKeys()).build())
                 .toList();
     }
 
@@ -68,7 +69,8 @@ public final class RuleCounter {
                 .toList();
         reduceKeys(maxSampledCount);
         return samples.stream()
-                .map(sample -> getSample(sample.getRuleId(), sample.getIsShadow()).encodeKeys(sample))
+                .map(sample ->
+                        getSample(sample.getRuleId(), sample.getIsShadow()).encodeKeys(sample))
                 .toList();
     }
 
@@ -93,7 +95,10 @@ public final class RuleCounter {
         sampleByRule.values().forEach(KeySample::compact);
         keyCount = sampleByRule.values().stream().mapToLong(KeySample::getSize).sum();
         while (keyCount > targetCount) {
-            int maxSize = sampleByRule.values().stream().mapToInt(KeySample::getSize).max().orElseThrow();
+            int maxSize = sampleByRule.values().stream()
+                    .mapToInt(KeySample::getSize)
+                    .max()
+                    .orElseThrow();
             for (KeySample sample : sampleByRule.values()) {
                 if (sample.getSize() > maxSize / 2) {
                     keyCount -= sample.halve();

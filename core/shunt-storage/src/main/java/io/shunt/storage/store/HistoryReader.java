@@ -2,6 +2,7 @@ package io.shunt.storage.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.HistoryPage;
@@ -10,10 +11,9 @@ import io.shunt.storage.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import com.google.protobuf.ByteString;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.NavigableMap;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,9 @@ public final class HistoryReader {
         Read read = switch (request.getQueryCase()) {
             case FEED -> new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId));
             case STATISTICS -> new StatisticsRead(groupId, request.getStatistics(), hitsBySealedSegment);
-            case PARCEL, QUERY_NOT_SET -> new ParcelRead(groupId, request.getParcel(), store.getAcceptedRange().getFromNanos());
+            case PARCEL, QUERY_NOT_SET ->
+                new ParcelRead(
+                        groupId, request.getParcel(), store.getAcceptedRange().getFromNanos());
         };
         jobs.add(new Job(read, loop.nanoTime() + MILLISECONDS.toNanos(request.getTimeoutMillis()), onPage));
         runNextStep();

@@ -1,7 +1,6 @@
 package io.shunt.storage.store;
 
 import io.shunt.protocol.wire.RuleHits;
-import org.jspecify.annotations.Nullable;
 import io.shunt.protocol.wire.TableSummary;
 import io.shunt.storage.disk.Disk;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file that replaces consecutive segments. It has their rows compressed and clustered, with indexes that stay on the
@@ -141,7 +141,8 @@ final class Table {
     @Nullable
     RuleHits readRuleHits(Disk disk) throws IOException {
         int sealOffset = disk.getLength(fileName) - SEAL_BYTES;
-        TableSummary summary = TableSummary.parseFrom(readContent(disk, fileName, summaryOffset, sealOffset, Blocks.METADATA));
+        TableSummary summary =
+                TableSummary.parseFrom(readContent(disk, fileName, summaryOffset, sealOffset, Blocks.METADATA));
         return summary.hasRuleHits() ? RuleHits.parseFrom(summary.getRuleHits()) : null;
     }
 

@@ -40,7 +40,8 @@ class RuleCounterTest {
 
         assertThat(samples.getFirst().getScanCount()).isCloseTo(100_000, withinPercentage(4));
         assertThat(samples.getLast().getScanCount()).isEqualTo(3);
-        assertThat(samples.stream().mapToInt(RuleSample::getScanKeysCount).sum()).isLessThanOrEqualTo(2_000);
+        assertThat(samples.stream().mapToInt(RuleSample::getScanKeysCount).sum())
+                .isLessThanOrEqualTo(2_000);
     }
 
     /** Returns the page of a replica that has each key twice for one rule, and three keys for another. */
@@ -49,7 +50,8 @@ class RuleCounterTest {
         hits.addEntriesBuilder().setRuleId("broad").addAllScanKeys(keys).addAllScanKeys(keys);
         hits.addEntriesBuilder().setRuleId("narrow").addAllScanKeys(KEYS.subList(0, 3));
         var counter = new RuleCounter(maxKeyCount);
-        counter.addHits(hits.build(), 0, StatisticsQuery.newBuilder().setToMinute(1).build());
+        counter.addHits(
+                hits.build(), 0, StatisticsQuery.newBuilder().setToMinute(1).build());
         return counter.createSamples(2_000);
     }
 }

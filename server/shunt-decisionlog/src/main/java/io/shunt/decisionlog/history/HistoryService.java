@@ -7,7 +7,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.decisionlog.FeedClock;
-import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.Failures;
@@ -54,7 +54,12 @@ public final class HistoryService implements Component, AdminHandler {
 
     /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
     public HistoryService(
-            NodeContext context, AdminHandler admin, BackgroundExecutor background, QuorumWriter writer, FeedClock clock, TopologyPinner pinner) {
+            NodeContext context,
+            AdminHandler admin,
+            BackgroundExecutor background,
+            QuorumWriter writer,
+            FeedClock clock,
+            TopologyPinner pinner) {
         this.context = context;
         this.loop = context.loop();
         this.admin = admin;
@@ -99,13 +104,27 @@ public final class HistoryService implements Component, AdminHandler {
         try {
             switch (request.getKindCase()) {
                 case DECISIONS ->
-                    startLookup(request.getDecisions(), grant, timeoutNanos, deadlineNanos, onFailure, reports ->
-                        new ParcelLookup(request.getDecisions(), reports, findings ->
-                                finishLookup(AdminResponse.newBuilder().setDecisions(findings), onResponse))
-                            .start(topology, reader, deadlineNanos));
+                    startLookup(
+                            request.getDecisions(),
+                            grant,
+                            timeoutNanos,
+                            deadlineNanos,
+                            onFailure,
+                            reports -> new ParcelLookup(
+                                            request.getDecisions(),
+                                            reports,
+                                            findings -> finishLookup(
+                                                    AdminResponse.newBuilder().setDecisions(findings), onResponse))
+                                    .start(topology, reader, deadlineNanos));
                 case STATISTICS ->
-                    startLookup(createMatchSearch(), grant, timeoutNanos, deadlineNanos, onFailure, reports ->
-                        countMatches(request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
+                    startLookup(
+                            createMatchSearch(),
+                            grant,
+                            timeoutNanos,
+                            deadlineNanos,
+                            onFailure,
+                            reports -> countMatches(
+                                    request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
                 default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
             }
@@ -116,11 +135,7 @@ public final class HistoryService implements Component, AdminHandler {
 
     /** Throws before the upgrade is finalized, because a node of 0.4.0 would take the search for that of a parcel. */
     private DecisionsRequest createMatchSearch() {
-        if (topology.getClusterVersion() < ProtocolVersions.V0_5) {
-            throw ShuntException.invalidArgument(
-                    "rule statistics need cluster_version=%d; run: shunt cluster finalize-upgrade"
-                            .formatted(ProtocolVersions.V0_5));
-        }
+        FeatureGate.V0_5.requireOpen(topology.getState(), "a read of rule statistics");
         return DecisionsRequest.newBuilder()
                 .setSearchId(loop.random().nextLong())
                 .setIsParcelLookup(true)

@@ -46,7 +46,8 @@ final class StatisticsLookup {
     }
 
     /** {@code topology} must have been pinned after {@code coordinatorReports}, which have the records that were unconfirmed then. The future completes on the event loop. */
-    CompletableFuture<StatisticsResponse> start(DecisionReports coordinatorReports, Topology topology, GroupReader reader, long deadlineNanos) {
+    CompletableFuture<StatisticsResponse> start(
+            DecisionReports coordinatorReports, Topology topology, GroupReader reader, long deadlineNanos) {
         submitStep(() -> addLoss(topology.getLastLossMillis()));
         submitStep(() -> addReports(coordinatorReports));
         pendingCount = 1;
@@ -89,7 +90,8 @@ final class StatisticsLookup {
     private void addPages(ReplicaGroup group, List<HistoryPage> pages) {
         String name = GroupReader.formatName(group);
         if (pages.isEmpty()) {
-            addGapUpTo(name, null, "fewer than read_quorum=%d replicas answered in time".formatted(group.getReadQuorum()));
+            addGapUpTo(
+                    name, null, "fewer than read_quorum=%d replicas answered in time".formatted(group.getReadQuorum()));
             return;
         }
         for (HistoryPage page : pages) {

@@ -95,7 +95,12 @@ public final class RuleGenerator {
         boolean isShadow = shadowShare > 0
                 && Seeds.createRandom(seed, "mode-" + revision, index).nextDouble() < shadowShare;
         return new Rule(
-                id, isBlocking ? Action.BLOCK : Action.INSPECT, note, conditions, "", isShadow ? RuleMode.SHADOW : RuleMode.ENFORCE);
+                id,
+                isBlocking ? Action.BLOCK : Action.INSPECT,
+                note,
+                conditions,
+                "",
+                isShadow ? RuleMode.SHADOW : RuleMode.ENFORCE);
     }
 
     private static Conditions createConditions(Kind kind, int index, int revision, RandomGenerator random) {

@@ -181,11 +181,11 @@ public final class HistoryReader implements Iterator<Event>, Closeable {
                         verdict,
                         ruleIds,
                         readNumbers(Math::toIntExact),
-/* scan= */ null,
-/* previousVerdict= */ null,
-readTexts(),
-input.readBool(),
-List.of()));
+                        /* scan= */ null,
+                        /* previousVerdict= */ null,
+                        readTexts(),
+                        input.readBool(),
+                        List.of()));
             }
         }
         return new QueryResult(

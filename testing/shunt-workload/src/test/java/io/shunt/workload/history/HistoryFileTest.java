@@ -78,7 +78,19 @@ class HistoryFileTest {
                         row.verdict(),
                         row.ruleIds(),
                         Map.of("risk", -1)),
-                new ResultRow(row.rowKey(), row.station(), row.id(), row.parcel(), row.verdict(), row.ruleIds(), row.scores(), null, null, List.of("trial"), true, List.of()),
+                new ResultRow(
+                        row.rowKey(),
+                        row.station(),
+                        row.id(),
+                        row.parcel(),
+                        row.verdict(),
+                        row.ruleIds(),
+                        row.scores(),
+                        null,
+                        null,
+                        List.of("trial"),
+                        true,
+                        List.of()),
                 row,
                 row);
         Map<Verdict, Long> verdictCounts = Map.of(Verdict.CLEAR, 1L, Verdict.INSPECT, 2L, Verdict.BLOCK, 3L);
