@@ -18,6 +18,7 @@ On [real machines](fleet-peak.md), the slow rack of `larkspur-peak` holds three 
 | **The coordinator tests itself** | `CpuProbe` replays its usual CPU use for 100 ms, twice a second, and it reports the highest load until that succeeds. Callers need no change |
 | A fixed share for that test | Not built. A coordinator with a low CPU limit, or on a crowded machine, would never pass |
 | **The root moves a refused part** | Only if its coordinator is full and the median one is not busy, so a general overload still costs one attempt |
+| **A hedge passes over a full substitute** | A hedge went to the first substitute or nowhere. That one reports a high load for a second after its own pause, so two pauses in a row cost 20 screens on the fleet. Passing over it also while most loops are busy missed more screens with all coordinators slowed. It has a scripted test, and no measurement of its own |
 
 The probe sees a lack of CPU time. It does not see instructions that have become slower, for which the balancer's outliers remain.
 

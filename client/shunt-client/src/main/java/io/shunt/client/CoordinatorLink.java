@@ -216,6 +216,11 @@ final class CoordinatorLink {
         return CoordinatorRouting.hasSpareCapacity(estimateLoad(nowNanos));
     }
 
+    /** Returns whether this coordinator is full while most are not busy. */
+    boolean isOverloadLocal(long nowNanos) {
+        return !hasSpareCapacity(nowNanos) && peerLoad.getLoad(nowNanos) < CoordinatorRouting.BUSY_LOAD;
+    }
+
     /** Returns whether this coordinator should get a copy of a call that {@code other} is late with, or has refused. */
     boolean canRelieve(CoordinatorLink other, long nowNanos) {
         double otherLoad = other.estimateLoad(nowNanos);

@@ -101,7 +101,7 @@ final class Router {
         }
         long nowNanos = loop.nanoTime();
         int index = CoordinatorRouting.selectIndex(
-                links, link -> computePenalty(call, link), link -> link.hasSpareCapacity(nowNanos));
+                links, link -> computePenalty(call, link, nowNanos), link -> link.hasSpareCapacity(nowNanos));
         if (index != 0) {
             openLeadingLinks(route);
         }
@@ -133,7 +133,7 @@ final class Router {
                 isAssigned ? assignment.listHomes(groupId).size() : 1);
     }
 
-    private static Penalty computePenalty(RoutedCall<?> call, CoordinatorLink link) {
+    private static Penalty computePenalty(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
         Penalty penalty = call.canUseLink(link) ? link.getPenalty() : Penalty.EXCLUDED;
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.getLink().equals(link)) {
@@ -142,6 +142,9 @@ final class Router {
                     && attempt.getLink().getNodeId().equals(link.getNodeId())) {
                 // The event loops of a coordinator pause together.
                 penalty = penalty.combine(Penalty.SILENT);
+            } else if (attempt.getLink().isSilent() && link.isOverloadLocal(nowNanos)) {
+                // It would get no copy, and a later candidate may.
+                penalty = penalty.combine(Penalty.STALLING);
             } else if (attempt.getLink().sharesRackWith(link)) {
                 penalty = penalty.combine(Penalty.FAILED_RACK);
             }

@@ -255,6 +255,20 @@ class FailoverTest {
         assertThat(future).isCompleted();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void hedgesFromAPausedCoordinatorPastAFullSubstitute(int fullIndex) {
+        cluster.get(fullIndex).baseLoad = 1.1f;
+        cluster.runScreens(60, index -> index % 6);
+        cluster.get(0).node.getLoop().pause();
+
+        var future = cluster.screen(0);
+        cluster.waitFor(future);
+
+        assertThat(future).isCompleted();
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(1);
+    }
+
     @Test
     void hedgesAgainAfterAQuietTimeThatFollowsAnOutage() {
         cluster.setHandler(_ -> {});

@@ -156,7 +156,7 @@ public final class QueryEngine implements Component {
         router = new PartRouter(tasks, assignments);
         parts = new PartRegistry(sweeps, router, loop);
         screenMetrics = new ScreenMetrics(context.metrics());
-        loadMeter = new LoadMeter(loop, config);
+        loadMeter = new LoadMeter(loop, config, assignments::hasCalmPeers);
         shedder = new InputShedder(config);
         overload = new OverloadController(loop);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);

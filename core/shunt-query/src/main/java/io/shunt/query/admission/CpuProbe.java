@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tests whether a loop that has stalled can get the CPU time that its queries used to need. A slowed loop looks healthy as
@@ -13,7 +14,8 @@ import io.shunt.protocol.runtime.EventLoop;
 final class CpuProbe {
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
-    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(400);
+    /** Precedes each window. The peers' load is known by then, in case they have stalled too. */
+    private static final long DELAY_NANOS = MILLISECONDS.toNanos(500);
 
     /** The most CPU time that the probe uses between two polls for input. */
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
@@ -28,12 +30,13 @@ final class CpuProbe {
 
     private enum State {
         HEALTHY,
-        /** The first window is running. */
+        /** The first window has not ended. */
         SUSPECT,
         STARVED
     }
 
     private final EventLoop loop;
+    private final BooleanSupplier hasCalmPeers;
     private State state = State.HEALTHY;
 
     /** The loop's CPU time for each unit of elapsed time, while it was healthy. */
@@ -42,12 +45,14 @@ final class CpuProbe {
     private long sampledAtNanos;
     private long sampledCpuNanos;
 
-    CpuProbe(EventLoop loop) {
+    /** The probe runs only while {@code hasCalmPeers}. Otherwise the queries stay, and need the CPU time that it would use. */
+    CpuProbe(EventLoop loop, BooleanSupplier hasCalmPeers) {
+        this.hasCalmPeers = hasCalmPeers;
         this.loop = loop;
     }
 
     boolean isStarved() {
-        return state == State.STARVED;
+        return state == State.STARVED && hasCalmPeers.getAsBoolean();
     }
 
     /** Records the loop's total CPU time. */
@@ -64,7 +69,7 @@ final class CpuProbe {
     void suspectStarvation() {
         if (state == State.HEALTHY) {
             state = State.SUSPECT;
-            startWindow();
+            loop.schedule(DELAY_NANOS, this::startWindow);
         }
     }
 
@@ -75,16 +80,22 @@ final class CpuProbe {
 
     private void runSlice(long requiredCpuNanos, long startNanos) {
         long missingCpuNanos = requiredCpuNanos - loop.getCpuNanos();
-        if (loop.nanoTime() - startNanos > WINDOW_NANOS) {
+        if (!hasCalmPeers.getAsBoolean()) {
+            stopProbing();
+        } else if (loop.nanoTime() - startNanos > WINDOW_NANOS) {
             state = State.STARVED;
-            usualShare *= 1 - (WINDOW_NANOS + RETRY_DELAY_NANOS) / STARVED_MEMORY_NANOS;
-            loop.schedule(RETRY_DELAY_NANOS, this::startWindow);
+            usualShare *= 1 - (WINDOW_NANOS + DELAY_NANOS) / STARVED_MEMORY_NANOS;
+            loop.schedule(DELAY_NANOS, this::startWindow);
         } else if (missingCpuNanos <= 0) {
-            recordCpuTime(loop.getCpuNanos(), loop.nanoTime());
-            state = State.HEALTHY;
+            stopProbing();
         } else {
             loop.consumeCpu(Math.min(SLICE_NANOS, missingCpuNanos));
             loop.execute(() -> runSlice(requiredCpuNanos, startNanos));
         }
+    }
+
+    private void stopProbing() {
+        recordCpuTime(loop.getCpuNanos(), loop.nanoTime());
+        state = State.HEALTHY;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.cost.SchedulerConfig;
+import java.util.function.BooleanSupplier;
 
 /**
  * Measures how well this coordinator can take more queries, as one number that it reports to clients and to other
@@ -32,11 +33,12 @@ public final class LoadMeter {
     private double peakLoad;
     private double externalLoad;
 
-    public LoadMeter(EventLoop loop, SchedulerConfig config) {
+    /** {@code hasCalmPeers} tells whether other coordinators could take this one's queries. */
+    public LoadMeter(EventLoop loop, SchedulerConfig config, BooleanSupplier hasCalmPeers) {
         this.config = config;
         memoryNanos = config.memoryNanos / 2.0;
         this.loop = loop;
-        cpuProbe = new CpuProbe(loop);
+        cpuProbe = new CpuProbe(loop, hasCalmPeers);
     }
 
     /**

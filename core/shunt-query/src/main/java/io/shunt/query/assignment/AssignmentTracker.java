@@ -3,6 +3,7 @@ package io.shunt.query.assignment;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.protocol.Assignment;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -79,6 +80,11 @@ public final class AssignmentTracker {
     /** Returns the median load of the loops, or 0 if it is unknown. */
     public float getPeerLoad() {
         return getRecentPoll().getPeerLoad();
+    }
+
+    /** Returns whether most loops are known not to be busy. */
+    public boolean hasCalmPeers() {
+        return getPeerLoad() > 0 && getPeerLoad() < CoordinatorRouting.BUSY_LOAD;
     }
 
     private LoadPoll getRecentPoll() {

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class CpuProbeTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
-    private final CpuProbe probe = new CpuProbe(loop);
+    private boolean hasCalmPeers = true;
+    private final CpuProbe probe = new CpuProbe(loop, () -> hasCalmPeers);
 
     @BeforeEach
     void useTwoFifthsOfOneCore() {
@@ -37,14 +38,14 @@ class CpuProbeTest {
     void idleLoopStaysStarvedUntilItsCpuReturns() {
         loop.setCpuLimit(0.1);
         loop.execute(probe::suspectStarvation);
-        scheduler.runFor(Duration.ofMillis(150));
+        scheduler.runFor(Duration.ofMillis(650));
         for (int index = 0; index < 600; index++) {
             assertThat(probe.isStarved()).isTrue();
             scheduler.runFor(Duration.ofMillis(100));
         }
 
         loop.setCpuLimit(1);
-        scheduler.runFor(Duration.ofMillis(700));
+        scheduler.runFor(Duration.ofMillis(800));
 
         assertThat(isEverStarved(Duration.ofSeconds(5))).isFalse();
     }
@@ -58,6 +59,19 @@ class CpuProbeTest {
         scheduler.runFor(Duration.ofMinutes(10));
 
         assertThat(probe.isStarved()).isFalse();
+    }
+
+    @Test
+    void usesNoCpuTimeOnceItsPeersAreBusyToo() {
+        loop.setCpuLimit(0.1);
+        loop.execute(probe::suspectStarvation);
+        assertThat(isEverStarved(Duration.ofSeconds(1))).isTrue();
+
+        hasCalmPeers = false;
+        long cpuNanos = loop.getCpuNanos();
+
+        assertThat(isEverStarved(Duration.ofSeconds(5))).isFalse();
+        assertThat(loop.getCpuNanos()).isEqualTo(cpuNanos);
     }
 
     private boolean isEverStarved(Duration duration) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadMeterTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
-    private final LoadMeter meter = new LoadMeter(loop, CONFIG);
+    private final LoadMeter meter = new LoadMeter(loop, CONFIG, () -> false);
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.3, 0.9})

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
@@ -178,7 +177,7 @@ final class ExchangeSource {
     }
 
     private static boolean hasSpareCapacity(NodeModel node) {
-        return node.isUsable() && node.getLoad().getUtilization() < CoordinatorRouting.OVERLOAD;
+        return node.isUsable() && !PartRouter.isFull(node);
     }
 
     private long countRunningTasks() {

@@ -57,8 +57,11 @@ public final class PartRouter {
 
     /** Returns whether {@code node} is full while most loops are not busy, so that moving its work overloads no other. */
     boolean isOverloadLocal(NodeModel node) {
-        return node.getLoad().getUtilization() >= CoordinatorRouting.OVERLOAD
-                && assignments.getPeerLoad() < CoordinatorRouting.BUSY_LOAD;
+        return isFull(node) && assignments.hasCalmPeers();
+    }
+
+    static boolean isFull(NodeModel node) {
+        return node.getLoad().getUtilization() >= CoordinatorRouting.OVERLOAD;
     }
 
     NodeModel selectCoordinator(PlanNode.Exchange.Part part, List<PartTask> earlierTasks, long nowNanos) {
@@ -99,13 +102,14 @@ public final class PartRouter {
                         && nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS);
     }
 
-    private static Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
+    private Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
         Penalty penalty = Penalty.NONE;
         if (node.isSuspect()) {
             penalty = Penalty.SILENT;
         } else if (isDraining(node, nowNanos)) {
             penalty = Penalty.DRAINING;
-        } else if (node.isFailed()) {
+        } else if (node.isFailed() || (!earlierTasks.isEmpty() && isOverloadLocal(node))) {
+            // A full loop would get no copy, and a later candidate may.
             penalty = Penalty.STALLING;
         }
         for (PartTask task : earlierTasks) {
