@@ -31,5 +31,12 @@ Simulated: a third of `larkspur-peak` with 16 coordinators, 51,200 scans/s, its 
 | Before | 338 | 36 | 378 |
 | The probe, passing at 60% of the usual share | 8 | 3 | 146 |
 | Refused parts move | 8 | 0 | 146 |
+| A starved coordinator needs its whole share, and probes only among calm peers; hedges pass over a full substitute | 0 | 0 | 135 |
 
-The last eight followed a probe that passed wrongly, because 60% of the usual share was close to the slowed limit. A starved coordinator now needs the whole share.
+The eight screens followed a probe that passed wrongly, because 60% of the usual share was close to the slowed limit.
+
+## What failed
+
+**The first probe made a general slowdown worse,** and 0.4.0 has it. With all three coordinators of a small simulated cluster slowed sixfold, each was starved, and spent its CPU time on the probe.
+Sweeps' misses rose from 20% to 95%. The test of that case limits only the screens' misses, and passed by chance. Probing only while the median load is low gave 36%, because that median is 300 to 500 ms old
+at the onset. Waiting 500 ms before the first probe gave 23%, against 21% before all these changes, over 16 seeds.

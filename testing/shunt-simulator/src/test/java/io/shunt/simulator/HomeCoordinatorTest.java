@@ -58,6 +58,7 @@ class HomeCoordinatorTest {
         assertThat(during.get("sweep").timedOut())
                 .isLessThan(Math.max(1, during.get("sweep").refused() / 20));
         assertThat(during.get("sweep").refused()).isGreaterThanOrEqualTo(minRefusedCount);
+        assertThat(during.get("sweep").missRate()).isLessThan(0.8);
         assertThat(report.windows().get("after").classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 
