@@ -1,5 +1,12 @@
 package io.shunt.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shunt.worker.StandInScorer;
+import io.shunt.api.Scorer;
+import io.shunt.api.Conditions;
+import io.shunt.api.Action;
+import io.shunt.api.Rule;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -233,13 +240,9 @@ class ReuseTest {
     }
 
     @Test
-    void computesEveryRowAgainUnderOtherScorers() {
-        screenAll();
-        cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(7L, _ -> 1_234));
-        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
-                .setEpoch(cluster.topology.getEpoch() + 1)
-                .setScorerDigest(7)
-                .build());
+    void scoresEveryRowAgainUnderOtherScorersButKeepsItsVerdict() {
+screenAll();
+activateScorer(_ -> 1_234);
 
         ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
 
@@ -247,8 +250,51 @@ class ReuseTest {
                 .hasSameSizeAs(SCANS)
                 .extracting(RowVerdict::getScoresList)
                 .containsOnly(List.of(1_234));
-        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
-    }
+assertThat(joinedRowCount).isZero();
+assertThat(result.getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
+assertThat(cluster.await(cluster.sweep(5_000)).getResult().getTrace().getReuse().getCachedRowCount()).isEqualTo(SCANS.size());
+}
+
+/** With {@code ruleVersion} 2, a rebase has brought the threshold into the cached verdicts. */
+@ParameterizedTest
+@ValueSource(longs = {1, 2})
+void joinsOnlyTheRowsWhoseNewScoreCrossesAThreshold(long ruleVersion) {
+var rule = new Rule("risky", Action.BLOCK, "", Conditions.builder().minScore(2_000).build());
+cluster.workers.values().forEach(worker -> worker.furtherRules = version -> version == ruleVersion ? List.of(rule) : List.of());
+screenAll();
+sweepAt(ruleVersion);
+activateScorer(scan -> scan.id().endsWith("7") ? 2_000 : 1_999);
+
+ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
+
+assertThat(TestCluster.decodeRows(result)).hasSameSizeAs(SCANS).allSatisfy(row -> assertThat(row.getRuleIdsList().contains("risky")).isEqualTo(row.getScores(0) == 2_000));
+assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
+
+joinedRowCount = 0;
+activateScorer(_ -> 0);
+
+assertThat(TestCluster.decodeRows(cluster.await(cluster.sweep(5_000)).getResult())).noneMatch(row -> row.getRuleIdsList().contains("risky"));
+assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
+}
+
+@Test
+void joinsAgainIfBothTheScorersAndTheRulesHaveChanged() {
+screenAll();
+activateScorer(StandInScorer.createWithoutCost("risk"));
+
+sweepAt(2);
+
+assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+}
+
+private void activateScorer(Scorer scorer) {
+long digest = cluster.topology.getState().getScorerDigest() + 1;
+cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(digest, scorer));
+cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+.setEpoch(cluster.topology.getEpoch() + 1)
+.setScorerDigest(digest)
+.build());
+}
 
     @Test
     void keepsNoFailure() {

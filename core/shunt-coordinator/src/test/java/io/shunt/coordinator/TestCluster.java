@@ -1,5 +1,7 @@
 package io.shunt.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import io.shunt.protocol.ScoreRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -266,9 +268,13 @@ final class TestCluster {
             return new RowMatcher() {
                 @Override
                 public Match match(ScanFields scan, int[] scores) {
-                    beforeJoining.accept(scan);
-                    return index.match(scan, scores);
-                }
+                    return index.match(scan, scores); }
+
+@Override
+public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
+beforeJoining.accept(scan);
+return index.tryMatch(scan, scores, Integer.MAX_VALUE, onRanges);
+}
 
                 @Override
                 public int countBlockingRules(List<String> ruleIds) {

@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import java.util.function.Consumer;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.ScanCodec;
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 public interface RowMatcher extends RuleMatcher {
     Match match(ScanFields scan, int[] scores);
 
-    /** Like {@link #match}, but it may give up and return null once over {@code maxMatchCount} rules have matched. */
-    default @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount) {
-        return match(scan, scores);
-    }
+    /**
+     * Like {@link #match}, but it may give up and return null once over {@code maxMatchCount} rules have matched.
+     *
+     * @param onRanges gets the scores for which the match is the same
+     */
+    @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges);
 
     /** Returns how many of the rules with these distinct ids block. */
     int countBlockingRules(List<String> ruleIds);

@@ -98,12 +98,12 @@ record Bounds(long minWeightG, long maxWeightG, long minValueCents, long maxValu
         return minWeightG == Long.MIN_VALUE && minValueCents == Long.MIN_VALUE && scorerIndex < 0;
     }
 
-    boolean contains(ScanFields scan, int[] scores) {
+    /** Tests the weight and the value. */
+boolean containsMeasures(ScanFields scan) {
         return scan.getWeightG() >= minWeightG
                 && scan.getWeightG() <= maxWeightG
                 && scan.getValueCents() >= minValueCents
-                && scan.getValueCents() <= maxValueCents
-                && (scorerIndex < 0 || scores[scorerIndex] >= minScore);
+                && scan.getValueCents() <= maxValueCents;
     }
 
     static int getDimensionCount(int scorerCount) {
@@ -128,9 +128,8 @@ record Bounds(long minWeightG, long maxWeightG, long minValueCents, long maxValu
         point[3] = clampToInt(-scan.getValueCents());
         for (int dimension = FIRST_SCORE_DIMENSION; dimension < point.length; dimension++) {
             int scorerIndex = dimension - FIRST_SCORE_DIMENSION;
-            // Around an activation, a query can lack the last scorers, which no rule of its version uses. If one did,
-            // the
-            // maximum makes it a candidate, so that contains throws instead of clearing the scan.
+            // Around an activation, a query can lack the last scorers, which no rule of its version uses.
+// If one did, the maximum makes it a candidate, so that its test throws instead of clearing the scan.
             point[dimension] = scorerIndex < scores.length ? scores[scorerIndex] : Integer.MAX_VALUE;
         }
     }

@@ -64,7 +64,7 @@ final class CandidateTree {
         }
         while (entry < end) {
             int link = data[entry];
-            boolean isDominated = isDominated(entry + 1, point);
+            boolean isDominated = isDominated(entry + 1, scan);
             if (isDominated && link < 0) {
                 ordinals.add(~link);
             }
@@ -72,7 +72,8 @@ final class CandidateTree {
         }
     }
 
-    private boolean isDominated(int offset, int[] point) {
+    private boolean isDominated(int offset, ScanFeatures scan) {
+int[] point = scan.point;
         if (data[offset] > point[0]
                 || data[offset + 1] > point[1]
                 || data[offset + 2] > point[2]
@@ -80,7 +81,7 @@ final class CandidateTree {
             return false;
         }
         for (int dimension = Bounds.FIRST_SCORE_DIMENSION; dimension < point.length; dimension++) {
-            if (data[offset + dimension] > point[dimension]) {
+            if (!scan.compareScore(dimension - Bounds.FIRST_SCORE_DIMENSION, point[dimension], data[offset + dimension])) {
                 return false;
             }
         }

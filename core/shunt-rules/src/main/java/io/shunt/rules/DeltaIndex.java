@@ -1,5 +1,7 @@
 package io.shunt.rules;
 
+import java.util.Objects;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
@@ -51,16 +53,27 @@ public final class DeltaIndex {
         }
     }
 
-    /** A match, how many of its rules block, and the {@code on_demand} scores on which it depends. */
-    public record CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand) {
+    /**
+     * A match, how many of its rules block, and the {@code on_demand} scores on which it depends.
+     *
+     * @param scoreRanges the scores for which the match is the same, or null if those are unknown
+     */
+    public record CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand, @Nullable ScoreRanges scoreRanges) {
+public CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand) {
+this(match, blockingRuleCount, demand, null);
+}
         public CountedMatch(RuleMatcher.Match match, int blockingRuleCount) {
             this(match, blockingRuleCount, ScorerDemand.NONE);
         }
 
         public CountedMatch withDemand(ScorerDemand newDemand) {
-            return newDemand.equals(demand) ? this : new CountedMatch(match, blockingRuleCount, newDemand);
-        }
-        /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. It keeps the demand. */
+            return newDemand.equals(demand) ? this : new CountedMatch(match, blockingRuleCount, newDemand, scoreRanges);
+}
+
+public CountedMatch withScoreRanges(@Nullable ScoreRanges newRanges) {
+return Objects.equals(newRanges, scoreRanges) ? this : new CountedMatch(match, blockingRuleCount, demand, newRanges);
+}
+        /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. It keeps the demand, but no score ranges. */
         public CountedMatch translate(List<Form> matchingForms, long fromVersion, long toVersion) {
             Set<String> ruleIds = new TreeSet<>(match.ruleIds());
             int blockingCount = blockingRuleCount;
@@ -210,11 +223,18 @@ public final class DeltaIndex {
 
     public List<Form> findForms(ScanFields scan, int[] scores) {
         List<Form> matchingForms = new ArrayList<>();
+var _ = collectForms(scan, scores, matchingForms);
+return matchingForms;
+}
+
+/** Returns the scores for which the same forms match. */
+private ScoreRanges collectForms(ScanFields scan, int[] scores, List<Form> matchingForms) {
+ScoreRanges ranges = ScoreRanges.UNBOUNDED;
         for (RuleIndex index : indexes) {
-            index.forEachBaseMatch(scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position))));
+            ranges = ranges.intersect(index.forEachBaseMatch(scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position)))));
         }
-        return matchingForms;
-    }
+return ranges;
+}
 
     /**
      * Returns the match under {@code toVersion} of a scan that has {@code match} under {@code fromVersion}, which may be that
@@ -249,8 +269,10 @@ public final class DeltaIndex {
 
     private CountedMatch translateMatch(
             CountedMatch match, ScanFields scan, int[] scores, long fromVersion, long toVersion) {
-        List<Form> matchingForms = findForms(scan, scores);
-        return matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion);
+        List<Form> matchingForms = new ArrayList<>();
+ScoreRanges formRanges = collectForms(scan, scores, matchingForms);
+        return (matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion))
+.withScoreRanges(match.scoreRanges() == null ? null : match.scoreRanges().intersect(formRanges));
     }
 
     /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.ScoreRanges;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
@@ -173,14 +174,16 @@ public final class RuleIndex implements RowMatcher {
 
     @Override
     public Match match(ScanFields scan, int[] scores) {
-        return Objects.requireNonNull(tryMatch(scan, scores, Integer.MAX_VALUE));
+        return Objects.requireNonNull(tryMatch(scan, scores, Integer.MAX_VALUE, _ -> {}));
     }
 
     @Override
-    public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount) {
+    public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
         ScanFeatures features = loadFeatures(scan, scores);
         Match baseMatch = addMatches(base, deletedBaseOrdinals, features, Match.CLEAR, maxMatchCount);
-        return baseMatch == null ? null : addMatches(delta, NO_ORDINALS, features, baseMatch, maxMatchCount);
+        Match match = baseMatch == null ? null : addMatches(delta, NO_ORDINALS, features, baseMatch, maxMatchCount);
+onRanges.accept(features.scoreRanges);
+return match;
     }
 
     @Override
@@ -247,8 +250,8 @@ public final class RuleIndex implements RowMatcher {
         return false;
     }
 
-    /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. */
-    void forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
+    /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. Returns the scores for which those are the same. */
+ ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
         ScanFeatures features = loadFeatures(scan, scores);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
@@ -256,6 +259,7 @@ public final class RuleIndex implements RowMatcher {
                 action.accept(base.rules.getId(ordinals.get(index)));
             }
         }
+return features.scoreRanges;
     }
 
     /** Returns how many rules of the base segment {@link #match} evaluates. */

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.ScoreRanges;
 import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
@@ -24,6 +25,8 @@ final class ScanFeatures {
 
     final IntList candidateOrdinals = new IntList();
     int[] point = {};
+/** Narrowed by each comparison of a score. */
+ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
 
     final FieldText shipper = new FieldText(SHIPPER_FIELD_NUMBER, Terms.PARTY);
     final FieldText consignee = new FieldText(CONSIGNEE_FIELD_NUMBER, Terms.PARTY);
@@ -49,6 +52,7 @@ final class ScanFeatures {
         }
         features.fields = scan;
         features.scores = scores;
+features.scoreRanges = ScoreRanges.UNBOUNDED;
         features.shipper.reset(version);
         features.consignee.reset(version);
         features.description.reset(version);
@@ -86,8 +90,15 @@ final class ScanFeatures {
     }
 
     boolean isWithin(Bounds bounds) {
-        return bounds.contains(fields, scores);
-    }
+        return bounds.containsMeasures(fields)
+ && (bounds.scorerIndex() < 0 || compareScore(bounds.scorerIndex(), scores[bounds.scorerIndex()], bounds.minScore()));
+}
+
+/** Returns whether {@code score} reaches {@code threshold}. Every test of a score must use it. */
+boolean compareScore(int scorerIndex, int score, int threshold) {
+scoreRanges = scoreRanges.addComparison(scorerIndex, score, threshold);
+return score >= threshold;
+}
 
     private void collectFuzzyKeys(FieldText name, KeyFilter filter) {
         for (NormalizedText reading : name.getReadings(fields)) {

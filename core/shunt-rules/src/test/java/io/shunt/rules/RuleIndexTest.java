@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.ScoreRanges;
 import static io.shunt.testkit.RandomRules.SCORERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,7 +42,31 @@ class RuleIndexTest {
         assertEqualsLinearScan(RuleIndex.build(rules, SCORERS), rules, generator, 100);
     }
 
-    @Property(tries = 30, seed = "5")
+    @Test
+void matchIsTheSameForAllScoresInItsRanges() {
+RandomRules generator = new RandomRules(9);
+RuleIndex index = RuleIndex.build(generator.createRules(300), SCORERS).apply(List.of(generator.createRule("added")), List.of());
+int keptCount = 0;
+int changedCount = 0;
+for (int scanIndex = 0; scanIndex < 3_000; scanIndex++) {
+ScanFields scan = ScanCodec.locateFields(ScanCodec.encode(generator.createScan()));
+int[] scores = generator.createScores();
+int[] otherScores = generator.createScores();
+List<ScoreRanges> ranges = new ArrayList<>();
+Match match = index.tryMatch(scan, scores, Integer.MAX_VALUE, ranges::add);
+Match otherMatch = index.match(scan, otherScores);
+
+assertThat(ranges.getFirst().contains(scores)).isTrue();
+if (ranges.getFirst().contains(otherScores)) {
+assertThat(otherMatch).isEqualTo(match);
+keptCount++;
+}
+changedCount += otherMatch.equals(match) ? 0 : 1;
+}
+assertThat(List.of(keptCount, changedCount)).allMatch(count -> count >= 30);
+}
+
+@Property(tries = 30, seed = "5")
     void agreesWithTheCheckersMatcher(@ForAll long seed) {
         RandomRules generator = new RandomRules(seed);
         List<Rule> rules = generator.createRules(1_000);

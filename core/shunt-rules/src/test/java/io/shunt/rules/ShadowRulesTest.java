@@ -45,7 +45,7 @@ class ShadowRulesTest {
         RuleIndex index = RuleIndex.build(BROAD_RULES, SCORERS)
                 .apply(List.of(createShadowRule("ban").withMode(RuleMode.ENFORCE)), List.of());
 
-        Match match = index.tryMatch(SCAN, SCORES, 1);
+        Match match = index.tryMatch(SCAN, SCORES, 1, _ -> {});
 
         assertThat(match.withoutShadowRules()).isEqualTo(new Match(Verdict.BLOCK, List.of("ban")));
         assertThat(match.shadowRuleIds())

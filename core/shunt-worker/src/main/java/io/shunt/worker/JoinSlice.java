@@ -1,5 +1,7 @@
 package io.shunt.worker;
 
+import java.util.function.Consumer;
+import io.shunt.protocol.ScoreRanges;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -29,7 +31,10 @@ final class JoinSlice implements Runnable {
     private final long joinCostNanos;
     private final long targetCpuNanos;
     private final ScanParser parser = new ScanParser();
-    private long cpuNanos;
+/** Those of the last row. */
+private ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
+    private final Consumer<ScoreRanges> onScoreRanges = ranges -> scoreRanges = ranges;
+private long cpuNanos;
     private double workNanos;
 
     /** The slice has ended before a large row. */
@@ -44,7 +49,7 @@ final class JoinSlice implements Runnable {
 
     @Override
     public void run() {
-        TaskOutput.Builder output = task.output;
+        TaskOutput.Builder output = task.output.setHasScoreRanges(true);
         long startCpuNanos = processor.getCpuTimeNanos();
         long rowCpuNanos = task.request.getRowJoinWorkNanos();
         try {
@@ -93,27 +98,27 @@ final class JoinSlice implements Runnable {
         RowMatcher matcher = requireNonNull(task.matcher);
         ScorerDemand demand = matcher.findDemand(scan, task.onDemandScorers);
         ScorerSet visibleScorers = task.visibleScorers == null ? demand.scorers() : task.visibleScorers;
-        // A row that lacks a score returns only its demand, and is joined again with that score.
+        scoreRanges = ScoreRanges.UNBOUNDED;
+// A row that lacks a score returns only its demand, and is joined again with that score.
         RuleMatcher.Match match = task.knownScorers.containsAll(visibleScorers)
                 ? matcher.tryMatch(
                         scan,
                         task.onDemandScorers.minus(visibleScorers).maskScores(scores),
-                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT)
-                : RuleMatcher.Match.CLEAR;
+                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT, onScoreRanges) : RuleMatcher.Match.CLEAR;
         if (match == null) {
             task.hasLargeRow = true;
             isStopped = true;
             return 0;
         }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        if (!match.isEmpty() || !demand.scorers().isEmpty()) {
+        if (!match.isEmpty() || !demand.scorers().isEmpty() || !scoreRanges.ranges().isEmpty()) {
             TaskOutput.Match encodedMatch = MatchCodec.encode(
                     match, match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0);
             task.output.addMatches(TaskOutput.RowMatch.newBuilder()
                     .setRowIndex(rowIndex)
                     .setMatch(encodedMatch.toByteString())
                     .addAllNeededScorerIndexes(demand.scorers().indexes())
-                    .addAllNeedingRuleCounts(demand.ruleCounts()));
+                    .addAllNeedingRuleCounts(demand.ruleCounts()).addAllScoreRanges(MatchCodec.encodeScoreRanges(scoreRanges)));
         }
         return match.ruleIds().size() + match.shadowRuleIds().size();
     }

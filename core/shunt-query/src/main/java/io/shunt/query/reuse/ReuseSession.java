@@ -1,5 +1,6 @@
 package io.shunt.query.reuse;
 
+import static java.util.Objects.requireNonNull;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.cost.Lane;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The cache has its verdict under the pipeline's snapshot.
  *   <li>Another query owns it under that snapshot, and it subscribes.
  *   <li>The cache has its verdict under another rule version, which is rebased if that is cheap.
- *   <li>The pipeline computes it and owns it, with its cached scores if there are any.
+ *   <li>The pipeline computes it and owns it, with its cached scores if there are any. A verdict from other scorers saves the
+ *       join if it holds for the new scores.
  * </ol>
  *
  * <p>A screen only contributes. It computes all its rows, so its latency depends on no other query.
@@ -161,10 +163,35 @@ public final class ReuseSession<R> {
                 reuse.scoreHitCount.increment();
             }
             pipeline.skipScoring(row, result.scores(), result.listOnDemandScorers());
-        } else if (pipeline.isParked(row)) {
-            pipeline.resumeRow(row);
-        }
-    }
+return;
+}
+if (findEarlierMatch(row) != null) {
+pipeline.deferJoin(row);
+}
+if (pipeline.isParked(row)) {
+pipeline.resumeRow(row);
+}
+}
+
+/** Returns the row's match from other scorers, unless its score ranges are unknown or it needs an {@code on_demand} score. */
+private DeltaIndex.@Nullable CountedMatch findEarlierMatch(R row) {
+DeltaIndex.CountedMatch match = reuse.cache.findMatchOfOtherScorers(pipeline.getKey(row), pipeline.getSnapshot());
+return match != null && match.scoreRanges() != null && match.demand().scorers().isEmpty() ? match : null;
+}
+
+/** Finishes a row with its verdict from other scorers if that holds for its scores, and returns whether it does. */
+public boolean finishWithEarlierVerdict(R row) {
+Snapshot snapshot = pipeline.getSnapshot();
+int[] scores = pipeline.getScores(row);
+DeltaIndex.CountedMatch match = pipeline.isScored(row) ? findEarlierMatch(row) : null;
+if (match == null || !requireNonNull(match.scoreRanges()).contains(snapshot.onDemandScorers().maskScores(scores))) {
+return false;
+}
+publishVerdict(row, snapshot, match);
+recordOutcome(ReuseOutcome.REBASED);
+pipeline.finishRow(row, scores, match);
+return true;
+}
 
     private void claimRow(RowKey key, R row) {
         if (mayOwnRows) {
@@ -263,19 +290,21 @@ public final class ReuseSession<R> {
     public void onRowJoined(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
         if (!reuse.isEnabled) {
             return;
-        }
-        RowKey key = pipeline.getKey(row);
-        RowResult result = RowResult.create(pipeline.getScores(row).clone(), snapshot, match);
+}
+publishVerdict(row, snapshot, match);
+if (lane == Lane.SWEEP) {
+recordOutcome(ReuseOutcome.JOINED);
+}
+}
+
+private void publishVerdict(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
+RowKey key = pipeline.getKey(row); RowResult result = RowResult.create(pipeline.getScores(row).clone(), snapshot, match);
         reuse.cache.putResult(key, snapshot, result);
         RowClaim claim = reuse.claimByKey.get(key);
         if (claim != null
                 && (equals(claim.owner.session())
                         || claim.owner.session().pipeline.getSnapshot().equals(snapshot))) {
-            reuse.closeClaim(claim, result);
-        }
-        if (lane == Lane.SWEEP) {
-            recordOutcome(ReuseOutcome.JOINED);
-        }
+            reuse.closeClaim(claim, result); }
     }
 
     /**

@@ -34,10 +34,13 @@ public interface ReusingPipeline<R> {
     /** Has the pipeline compute a parked row itself. */
     void resumeRow(R row);
 
-    /** Queues a new or parked row with those of {@code scores} that it lacks. They are valid for the {@code always} scorers and {@code onDemandScorers}. */
+    /** Has a row that is not queued yet scored without a join, and then passed to {@link ReuseSession#finishWithEarlierVerdict}. */
+void deferJoin(R row);
+
+/** Queues a new or parked row with those of {@code scores} that it lacks. They are valid for the {@code always} scorers and {@code onDemandScorers}. */
     void skipScoring(R row, int[] scores, ScorerSet onDemandScorers);
 
-    /** Finishes a new or parked row. {@code match} was computed from {@code scores} under {@link #getSnapshot}. */
+    /** Finishes an unfinished row. {@code match} holds for {@code scores} under {@link #getSnapshot}. */
     void finishRow(R row, int[] scores, DeltaIndex.CountedMatch match);
 
     /** Applies one event, unless the pipeline has closed. An exception fails this pipeline and no other. */

@@ -28,11 +28,12 @@ final class PipelineStages {
 
     StageExecution getOrCreateStage(Row row) {
         ScorerSet pendingScorers = listPendingScorers(row);
+boolean defersJoin = row.defersJoin && !pendingScorers.isEmpty();
         for (int index = 0; index < stages.size(); index++) {
             StageExecution stage = stages.get(index);
             if (stage.knownScorers.equals(row.knownScorers)
                     && Objects.equals(stage.visibleScorers, row.visibleScorers)
-                    && stage.pendingScorers.equals(pendingScorers)) {
+                    && stage.pendingScorers.equals(pendingScorers) && stage.defersJoin == defersJoin) {
                 return stage;
             }
         }
@@ -42,7 +43,7 @@ final class PipelineStages {
                 row.knownScorers,
                 pendingScorers,
                 row.visibleScorers,
-                scheduler.getQueue(pendingScorers),
+                defersJoin, scheduler.getQueue(pendingScorers),
                 scheduler.getCostModel()));
         return stages.getLast();
     }

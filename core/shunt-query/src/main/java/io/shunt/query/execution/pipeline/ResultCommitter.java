@@ -77,7 +77,7 @@ public final class ResultCommitter {
             commitVerdict(
                     attempt,
                     row,
-                    matches.decodeMatch(results.findMatch(rowIndex)).withDemand(demand));
+                    matches.decodeMatch(results.findMatch(rowIndex)).withDemand(demand).withScoreRanges(results.findScoreRanges(rowIndex)));
         } else if (isJoined && row.state != Row.State.PARKED && (hasNewDemand || row.isOwnedBy(attempt))) {
             // The join has shown that the row needs another score.
             ledger.addKnownScorers(row, scorers);
@@ -88,11 +88,14 @@ public final class ResultCommitter {
             lastScoredNanos = nowNanos;
             if (!attempt.task.getFragment().hasJoin()) {
                 attempt.history.commitRow(row);
-            }
-        }
-    }
+}
+if (row.defersJoin && pipeline.getReuse().finishWithEarlierVerdict(row)) {
+scheduler.getAdmission().recordFinishedRow();
+}
+}
+}
 
-    private boolean isCurrent(Attempt attempt) {
+private boolean isCurrent(Attempt attempt) {
         return attempt.snapshot.equals(pipeline.getPlan().getSnapshot());
     }
 

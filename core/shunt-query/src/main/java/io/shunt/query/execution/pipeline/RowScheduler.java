@@ -212,7 +212,7 @@ public final class RowScheduler {
         ScorerSet scorers = head.pendingScorers.isEmpty()
                 ? ScorerSet.NONE
                 : head.pendingScorers.intersect(getPlannedFragment(head).scorers());
-        boolean joins = scorers.size() == head.pendingScorers.size() && pool.equals(model.getJoinPool());
+        boolean joins = scorers.size() == head.pendingScorers.size() && !head.defersJoin && pool.equals(model.getJoinPool());
         return head.pipeline.getPlan().createFragment(scorers, joins);
     }
 

@@ -19,7 +19,10 @@ final class StageExecution {
     /** See {@link Row#visibleScorers}. */
     final @Nullable ScorerSet visibleScorers;
 
-    private final RowQueue queue;
+    /** See {@link Row#defersJoin}. */
+final boolean defersJoin;
+
+private final RowQueue queue;
     private final CostModel model;
     private final Deque<Row> rows = new ArrayDeque<>(2);
     private long waitingSinceNanos;
@@ -31,14 +34,15 @@ final class StageExecution {
             ScorerSet knownScorers,
             ScorerSet pendingScorers,
             @Nullable ScorerSet visibleScorers,
-            RowQueue queue,
+            boolean defersJoin, RowQueue queue,
             CostModel model) {
         this.pipeline = pipeline;
         this.index = index;
         this.knownScorers = knownScorers;
         this.pendingScorers = pendingScorers;
         this.visibleScorers = visibleScorers;
-        this.queue = queue;
+        this.defersJoin = defersJoin;
+this.queue = queue;
         this.model = model;
     }
 
@@ -122,7 +126,7 @@ final class StageExecution {
     /** Returns whether the rows of both stages can be in one task. */
     boolean canShareTaskWith(StageExecution other) {
         return knownScorers.equals(other.knownScorers)
-                && pendingScorers.equals(other.pendingScorers)
+                && pendingScorers.equals(other.pendingScorers) && defersJoin == other.defersJoin
                 && Objects.equals(visibleScorers, other.visibleScorers)
                 && pipeline.getPlan()
                         .getSnapshot()

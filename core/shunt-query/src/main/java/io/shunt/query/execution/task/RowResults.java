@@ -1,5 +1,7 @@
 package io.shunt.query.execution.task;
 
+import io.shunt.protocol.codec.MatchCodec;
+import io.shunt.protocol.ScoreRanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -21,16 +23,16 @@ public final class RowResults {
 
     private final TaskOutput output;
     private final int scorerCount;
-    private final @Nullable ByteString[] matchByIndex;
+    private final TaskOutput.@Nullable RowMatch[] matchByIndex;
     private final Map<Integer, ScorerDemand> demandByIndex = new HashMap<>();
     private final Map<Integer, ScoreFailure> failureByIndex = new HashMap<>();
 
     public RowResults(TaskOutput output, int scorerCount) {
         this.output = output;
         this.scorerCount = scorerCount;
-        matchByIndex = new ByteString[output.getJoinedRowCount()];
+        matchByIndex = new TaskOutput.RowMatch[output.getJoinedRowCount()];
         for (TaskOutput.RowMatch match : output.getMatchesList()) {
-            matchByIndex[match.getRowIndex()] = match.getMatch().isEmpty() ? null : match.getMatch();
+            matchByIndex[match.getRowIndex()] = match;
             if (match.getNeededScorerIndexesCount() > 0) {
                 demandByIndex.put(
                         match.getRowIndex(),
@@ -107,8 +109,18 @@ public final class RowResults {
 
     /** Returns a joined row's encoded {@link TaskOutput.Match}, or null if it is clear. */
     public @Nullable ByteString findMatch(int rowIndex) {
-        return matchByIndex[rowIndex];
-    }
+        TaskOutput.RowMatch match = matchByIndex[rowIndex];
+return match == null || match.getMatch().isEmpty() ? null : match.getMatch();
+}
+
+/** Returns those of a joined row, or null if the worker reports none. */
+public @Nullable ScoreRanges findScoreRanges(int rowIndex) {
+if (!output.getHasScoreRanges()) {
+return null;
+}
+TaskOutput.RowMatch match = matchByIndex[rowIndex];
+return match == null ? ScoreRanges.UNBOUNDED : MatchCodec.decodeScoreRanges(match.getScoreRangesList());
+}
 
     public long getScoreCpuNanos(int rowIndex) {
         long cpuNanos = 0;
