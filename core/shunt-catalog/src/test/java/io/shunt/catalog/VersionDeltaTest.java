@@ -1,5 +1,8 @@
 package io.shunt.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.shunt.catalog.history.VersionDeltaBuilder;
+import io.shunt.catalog.history.RuleTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -98,7 +101,18 @@ class VersionDeltaTest {
         cluster.assertRefused(createRequest(1, 2, 100), ErrorCode.LIMIT_EXCEEDED, "after version=1");
     }
 
-    private static DeltaIndex.CountedMatch joinScan(RuleIndex index, ScanFields scan) {
+    @Test
+void refusesALargeChangeWithoutBuildingATable() {
+cluster.upsert("first");
+cluster.change(TestCluster.createRules("rule", 100), List.of());
+var table = new RuleTable();
+
+assertThatThrownBy(() -> VersionDeltaBuilder.buildDelta(cluster.getLeader().getState(), table, createRequest(1, 2, 100).getGetDelta(), ByteString.EMPTY))
+.hasMessageContaining("have over 100 bytes");
+assertThat(table.listIds()).isEmpty();
+}
+
+private static DeltaIndex.CountedMatch joinScan(RuleIndex index, ScanFields scan) {
         RuleMatcher.Match match = index.match(scan, SCORES);
         return new DeltaIndex.CountedMatch(match, index.countBlockingRules(match.ruleIds()));
     }

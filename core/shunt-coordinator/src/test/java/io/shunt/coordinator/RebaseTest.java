@@ -106,7 +106,25 @@ class RebaseTest {
         assertThat(joinedRowCount >= 5_000 + scans.size()).isEqualTo(ruleCount == 1);
     }
 
-    private void assertJoinsAgain() {
+    /** Each of these parts takes the workers a few milliseconds, but many run whenever a version is activated. */
+@Test
+void smallPartsShareOneDeltaAndJoinNoRowAgain() {
+List<EncodedScan> scans = SCANS.subList(0, 20);
+cluster.workers.values().forEach(worker -> worker.storedScans.clear());
+cluster.storeEverywhere(scans);
+List<Long> queryIds = List.of(7L, 8L, 9L);
+queryIds.forEach(queryId -> cluster.await(callSweep(queryId)));
+joinedRowCount = 0;
+cluster.activeVersion = 2;
+
+List<Long> requestIds = queryIds.stream().map(this::callSweep).toList();
+
+requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), scans, 2));
+assertThat(joinedRowCount).isZero();
+assertThat(cluster.deltaReadCount).isEqualTo(1);
+}
+
+private void assertJoinsAgain() {
         sweepAt(1, 0);
 
         assertExactResult(cluster.await(sweepAt(2, 1_000)), SCANS, 2);
@@ -117,10 +135,14 @@ class RebaseTest {
     private long sweepAt(long version, int minJoinedRowCount) {
         cluster.scheduler.runUntil(() -> joinedRowCount >= minJoinedRowCount, Duration.ofSeconds(5));
         cluster.activeVersion = version;
-        return cluster.submit(
+return callSweep(7);
+}
+
+private long callSweep(long queryId) {
+return cluster.submit(
                 Request.newBuilder()
                         .setProgressIntervalMicros(500_000)
-                        .setSweep(TestCluster.createSweep().setQueryId(7).addPartCoordinators("coordinator-0")),
+                        .setSweep(TestCluster.createSweep().setQueryId(queryId).addPartCoordinators("coordinator-0")),
                 20_000);
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.catalog.history;
 
+import io.shunt.protocol.wire.VersionInfo;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -18,7 +19,10 @@ import java.util.Set;
 
 /** Combines the changes between two versions into one {@link VersionDelta}. */
 public final class VersionDeltaBuilder {
-    private final CatalogState state;
+    /** The tag and the length of one rule or id in a {@link RuleDelta}. */
+private static final int MAX_FRAMING_BYTES = 5;
+
+private final CatalogState state;
     private final GetDelta request;
     private final RuleTable firstTable;
     private final VersionDelta.Builder delta = VersionDelta.newBuilder();
@@ -44,7 +48,9 @@ public final class VersionDeltaBuilder {
         }
         state.checkNotSkipped(request.getFromVersion());
         state.checkNotSkipped(toVersion);
-        var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
+        // After a large change every coordinator asks at once, and the refusal must not parse that change or replay the history.
+checkByteCount(request, state.listVersions(request.getFromVersion(), toVersion).stream().mapToLong(VersionDeltaBuilder::estimateChangeBytes).sum());
+var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
         for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
             if (version.getInfo().getMatchingVersion() != 0) {
                 builder.renewAllForms(version.getInfo().getVersion());
@@ -63,7 +69,21 @@ public final class VersionDeltaBuilder {
                 .build();
     }
 
-    /** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
+    /** Returns the bytes of the rules and deleted ids of {@code version}, rounded down. The earlier forms are not counted. */
+private static long estimateChangeBytes(StoredVersion version) {
+VersionInfo info = version.getInfo();
+long itemCount = (long) info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount();
+return Math.max(0, version.getDelta().size() - MAX_FRAMING_BYTES * itemCount);
+}
+
+private static void checkByteCount(GetDelta request, long byteCount) {
+long maxBytes = Math.min(request.getMaxBytes(), Limits.MAX_REQUEST_BYTES);
+if (byteCount > maxBytes) {
+throw new ShuntException(ErrorCode.LIMIT_EXCEEDED, "the rules that changed after version=%d have over %d bytes; use a later version, or a sweep".formatted(request.getFromVersion(), maxBytes));
+}
+}
+
+/** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
     private void renewAllForms(long version) {
         Set<String> ids = new LinkedHashSet<>(firstTable.listIds());
         ids.addAll(openFormById.keySet());
@@ -92,14 +112,7 @@ public final class VersionDeltaBuilder {
 
     private void closeForm(RuleForm.Builder form, long lastVersion) {
         byteCount += form.getRule().size();
-        if (byteCount > Math.min(request.getMaxBytes(), Limits.MAX_REQUEST_BYTES)) {
-            throw new ShuntException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the rules that changed after version=%d have over %d bytes; use a later version, or a sweep"
-                            .formatted(
-                                    request.getFromVersion(),
-                                    byteCount - form.getRule().size()));
-        }
+        checkByteCount(request, byteCount);
         if (!form.getRule().isEmpty()) {
             delta.addForms(form.setLastVersion(lastVersion)
                     .setMatchingVersion(state.getMatchingVersion(form.getFirstVersion())));

@@ -1,5 +1,7 @@
 package io.shunt.query.reuse;
 
+import io.shunt.query.execution.delta.DeltaService;
+import io.shunt.query.execution.delta.DeltaCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -62,13 +64,12 @@ final class RebaseBatch<R> {
         }
         state = State.STARTED;
         timeout.cancel();
-        DeltaIndex index = delta.findIndex();
+        DeltaService.Delta loaded = delta.findDelta();
         session.pipeline.runStep(() -> {
-            if (index == null) {
+            if (loaded == null) {
                 commitResults(dropVerdicts());
             } else {
-                reuse.deltas.service.runInBackground(
-                        () -> rebaseRows(index),
+                reuse.deltaService.runInBackground(() -> rebaseRows(loaded),
                         results -> session.pipeline.runStep(() -> commitResults(results)),
                         _ -> session.pipeline.runStep(() -> commitResults(dropVerdicts())));
             }
@@ -82,7 +83,7 @@ final class RebaseBatch<R> {
     }
 
     /** Runs in the background. */
-    private List<RowResult> rebaseRows(DeltaIndex index) {
+    private List<RowResult> rebaseRows(DeltaService.Delta loaded) {
         var parser = new ScanParser();
         List<RowResult> results = new ArrayList<>(rows.size());
         double costFactorSum = 0;
@@ -91,7 +92,7 @@ final class RebaseBatch<R> {
             costFactorSum += scan.getCostFactor();
             int[] scores = cachedResults.get(rowIndex).scores();
             VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
-            DeltaIndex.CountedMatch match = index.rebaseMatch(
+            DeltaIndex.CountedMatch match = loaded.index().rebaseMatch(
                     verdict.match(),
                     scan,
                     scores,
@@ -103,7 +104,7 @@ final class RebaseBatch<R> {
             results.add(
                     needsJoin ? new RowResult(scores, null) : RowResult.create(scores, target, requireNonNull(match)));
         }
-        reuse.deltas.service.burnJoinCost(costFactorSum * delta.getCatalogShare());
+        reuse.deltaService.burnJoinCost(costFactorSum * delta.getCatalogShare());
         return results;
     }
 

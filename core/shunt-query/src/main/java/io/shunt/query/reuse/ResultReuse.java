@@ -1,5 +1,6 @@
 package io.shunt.query.reuse;
 
+import io.shunt.query.execution.delta.DeltaCache;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.EventLoop;
@@ -28,7 +29,8 @@ public final class ResultReuse {
     final EventLoop loop;
     final SchedulerConfig config;
     final ResultCache cache;
-    final DeltaCache deltas;
+    final DeltaService deltaService;
+final DeltaCache deltas;
     final Map<RowKey, RowClaim> claimByKey = new HashMap<>();
     final LongAdder scoreHitCount;
     final LongAdder takeoverCount;
@@ -52,7 +54,8 @@ public final class ResultReuse {
         this.config = config;
         isEnabled = cacheBytes > 0;
         cache = new ResultCache(cacheBytes);
-        deltas = new DeltaCache(loop, config, model, deltaService);
+        this.deltaService = deltaService;
+deltas = new DeltaCache(loop, config, model, deltaService);
         for (ReuseOutcome outcome : ReuseOutcome.values()) {
             rowCountByOutcome.put(
                     outcome, metrics.getCounter("reuse_rows_total{outcome=\"" + outcome.getLabel() + "\"}"));
@@ -64,7 +67,11 @@ public final class ResultReuse {
         metrics.registerGauge("reuse_cache_bytes", cache::sumHeapBytes);
     }
 
-    public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane) {
+    public DeltaCache getDeltaCache() {
+return deltas;
+}
+
+public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane) {
         return new ReuseSession<>(this, pipeline, lane);
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.query.reuse;
 
+import io.shunt.query.execution.delta.DeltaCache;
 import static java.util.Objects.requireNonNull;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.wire.QueryTrace;

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.delta;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
@@ -25,7 +26,10 @@ public final class VerdictRebaser {
     /** A larger delta takes longer to fetch and compile than most queries take to join again. */
     private static final int MAX_DELTA_BYTES = 1 << 20;
 
-    private static final int MAX_COHORT_ROW_COUNT = 4_096;
+    /** Rows that workers join again within this time are not worth a delta that is too large to be shared. */
+private static final long MIN_OWN_DELTA_REJOIN_NANOS = MILLISECONDS.toNanos(250);
+
+private static final int MAX_COHORT_ROW_COUNT = 4_096;
 
     /** In a cohort, stands for a row that is joined again, and then enters another. */
     private static final int RELEASED_INDEX = -1;
@@ -35,6 +39,7 @@ public final class VerdictRebaser {
 
     private final RowPipeline pipeline;
     private final DeltaService deltas;
+private final DeltaCache deltaCache;
     private final List<Cohort> cohorts = new ArrayList<>(1);
 
     /** The cohort that may grow, because no pass has taken it. */
@@ -47,11 +52,13 @@ public final class VerdictRebaser {
     private static final class Cohort {
         int[] rowIndexes = new int[4];
         int rowCount;
-        long version;
+        Snapshot snapshot;
 
-        Cohort(long version) {
-            this.version = version;
-        }
+Cohort(Snapshot snapshot) { this.snapshot = snapshot; }
+
+long getVersion() {
+return snapshot.ruleVersion();
+}
 
         void addRow(Row row) {
             if (rowCount == rowIndexes.length) {
@@ -64,16 +71,18 @@ public final class VerdictRebaser {
     /** {@code match} is null if the row needs other {@code on_demand} scores under the new version, and so is joined again. */
     private record Change(Row row, DeltaIndex.@Nullable CountedMatch match, Cohort cohort, int position) {}
 
-    public VerdictRebaser(RowPipeline pipeline, DeltaService deltas) {
+    public VerdictRebaser(RowPipeline pipeline, DeltaService deltas, DeltaCache deltaCache) {
+this.deltaCache = deltaCache;
         this.pipeline = pipeline;
         this.deltas = deltas;
     }
 
-    /** Adds a row that was joined under {@code version}, which a rebase may have replaced meanwhile. */
-    public void addRow(Row row, long version) {
+    /** Adds a row that was joined under {@code snapshot}, which a rebase may have replaced meanwhile. */
+    public void addRow(Row row, Snapshot snapshot) {
+long version = snapshot.ruleVersion();
         Cohort cohort = openCohort;
-        if (cohort == null || cohort.version != version || cohort.rowCount == MAX_COHORT_ROW_COUNT) {
-            cohort = new Cohort(version);
+        if (cohort == null || cohort.getVersion() != version || cohort.rowCount == MAX_COHORT_ROW_COUNT) {
+            cohort = new Cohort(snapshot);
             cohorts.add(cohort);
             openCohort = cohort;
         }
@@ -113,7 +122,7 @@ public final class VerdictRebaser {
         }
         Snapshot target = pipeline.getPlan().getSnapshot();
         List<Cohort> staleCohorts = cohorts.stream()
-                .filter(cohort -> cohort.version != target.ruleVersion())
+                .filter(cohort -> cohort.getVersion() != target.ruleVersion())
                 .toList();
         if (!staleCohorts.isEmpty()) {
             openCohort = null;
@@ -141,18 +150,39 @@ public final class VerdictRebaser {
             this.target = target;
         }
 
-        void start() {
-            deltas.loadDelta(
+        /** All running sweeps need the same delta at the same time, so they share it. */
+void start() {
+Snapshot origin = staleCohorts.getFirst().snapshot;
+boolean hasOneOrigin = staleCohorts.stream().allMatch(cohort -> cohort.getVersion() == origin.ruleVersion());
+deltaCache.awaitDelta(
+hasOneOrigin ? deltaCache.findOrLoadDelta(origin, target) : null,
+getDeltaTimeoutNanos(),
+delta -> runStep(() -> {
+if (delta != null) {
+onDelta(delta);
+} else if (pipeline.getVersionSwitch().predictRejoinNanos() < MIN_OWN_DELTA_REJOIN_NANOS) {
+pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime());
+} else {
+loadOwnDelta();
+}
+}));
+}
+
+/** A silent catalog must leave time to join again. */
+private long getDeltaTimeoutNanos() {
+return (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 6;
+}
+
+private void loadOwnDelta() { deltas.loadDelta(
                     pipeline,
                     staleCohorts.stream()
-                            .mapToLong(cohort -> cohort.version)
+                            .mapToLong(cohort -> cohort.getVersion())
                             .min()
                             .orElseThrow(),
                     target,
                     ByteString.EMPTY,
                     MAX_DELTA_BYTES,
-                    // A silent catalog must leave time to join again.
-                    (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 4,
+                    getDeltaTimeoutNanos(),
                     delta -> {
                         deltaBytes = delta.reservedBytes();
                         runStep(() -> onDelta(delta));
@@ -181,7 +211,7 @@ public final class VerdictRebaser {
 
         private double computeShare(DeltaService.Delta delta, Cohort cohort) {
             return shareByVersion.computeIfAbsent(
-                    cohort.version, version -> delta.computeCatalogShare(version, target.ruleVersion()));
+                    cohort.getVersion(), version -> delta.computeCatalogShare(version, target.ruleVersion()));
         }
 
         private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {
@@ -216,7 +246,7 @@ public final class VerdictRebaser {
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
                     DeltaIndex.CountedMatch previous = row.getCountedMatch();
-                    DeltaIndex.CountedMatch match = rebaseMatch(delta.index(), row, previous, scan, cohort.version);
+                    DeltaIndex.CountedMatch match = rebaseMatch(delta.index(), row, previous, scan, cohort.getVersion());
                     if (!previous.equals(match)) {
                         changes.add(new Change(
                                 row, match == null ? null : PackedRuleIds.packIfLarge(match), cohort, position - 1));
@@ -261,7 +291,7 @@ public final class VerdictRebaser {
                 startBatch(delta);
                 return;
             }
-            staleCohorts.forEach(cohort -> cohort.version = target.ruleVersion());
+            staleCohorts.forEach(cohort -> cohort.snapshot = target);
             runningPass = null;
             startPass();
         }

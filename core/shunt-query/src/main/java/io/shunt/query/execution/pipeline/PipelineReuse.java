@@ -90,7 +90,7 @@ row.defersJoin = true;
         if (row.visibleScorers != null) {
             row.visibleScorers = match.demand().scorers();
         }
-        pipeline.getCommitter().finishRow(row, match, getSnapshot().ruleVersion());
+        pipeline.getCommitter().finishRow(row, match, getSnapshot());
     }
 
     private void copyScores(int[] scores, ScorerSet scorers, Row row) {

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.query.plan.Snapshot;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.ScorerDemand;
@@ -104,7 +105,7 @@ private boolean isCurrent(Attempt attempt) {
                 || row.visibleScorers.equals(match.demand().scorers())) {
             pipeline.getReuse().onRowJoined(row, attempt.snapshot, match);
         }
-        finishRow(row, match, attempt.snapshot.ruleVersion());
+        finishRow(row, match, attempt.snapshot);
         scheduler.getAdmission().recordFinishedRow();
         if (row.reopenedDiscardCount != pipeline.getHistory().getDiscardCount()) {
             attempt.history.commitRow(row);
@@ -138,11 +139,11 @@ private boolean isCurrent(Attempt attempt) {
         }
     }
 
-    /** Gives an unfinished row its verdict under {@code ruleVersion}. */
-    public void finishRow(Row row, DeltaIndex.CountedMatch match, long ruleVersion) {
+    /** Gives an unfinished row its verdict under {@code snapshot}. */
+    public void finishRow(Row row, DeltaIndex.CountedMatch match, Snapshot snapshot) {
         setMatch(row, match);
         ledger.finishRow(row, requireNonNull(row.match));
-        rebaser.addRow(row, ruleVersion);
+        rebaser.addRow(row, snapshot);
     }
 
     /** Returns when the last row left a task that only scores. */

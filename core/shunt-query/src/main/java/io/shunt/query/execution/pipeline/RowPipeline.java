@@ -101,7 +101,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
                 : Objects.hash(request.key().requestId(), request.arrivalNanos());
         this.stages = new PipelineStages(this, scheduler);
         this.ledger = new RowLedger(stages, scheduler.getLane());
-        this.rebaser = new VerdictRebaser(this, deltas);
+        this.rebaser = new VerdictRebaser(this, deltas, results.getDeltaCache());
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
         this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane());
         if (logicalPlan.defersOnDemandScorers()) {

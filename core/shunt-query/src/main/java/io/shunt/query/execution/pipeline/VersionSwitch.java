@@ -1,5 +1,6 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.query.cost.Lane;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.query.plan.Plan;
 
@@ -21,9 +22,9 @@ public final class VersionSwitch {
     public void rebase(Plan newPlan, long nowNanos) {
         pipeline.getAdaptivePlan().rebase(newPlan, nowNanos);
         discardDemands(nowNanos);
-        // Fetching and compiling a delta takes about as long as two batches. Its late passes could change the rows
-        // of a screen that a shared pipeline has already answered.
-        if (pipeline.isShared() || predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos) {
+        // Fetching and compiling a delta takes about as long as two batches, for which a small screen does not wait.
+// Late passes could change the rows of a screen that a shared pipeline has already answered.
+if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos)) {
             rejoinRows(nowNanos);
         } else {
             pipeline.getRebaser().startPass();

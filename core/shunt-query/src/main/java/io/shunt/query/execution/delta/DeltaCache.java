@@ -1,5 +1,8 @@
-package io.shunt.query.reuse;
+package io.shunt.query.execution.delta;
 
+import io.shunt.protocol.runtime.Cancellable;
+import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -7,7 +10,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
-import io.shunt.query.execution.delta.DeltaService;
+
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
@@ -15,10 +18,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas with which cached verdicts are rebased. Each is fetched once for all the queries of the event loop. A
+ * The deltas with which cached verdicts and those of running sweeps are rebased. Each is fetched once for all the queries of the event loop. A
  * coordinator has far less CPU than its workers, so only a delta with a small share of the catalog is used.
  */
-final class DeltaCache {
+public final class DeltaCache {
     private static final int MAX_DELTA_BYTES = 256 << 10;
     private static final long MAX_COMPILED_BYTES = 2 << 20;
     private static final long MAX_TOTAL_BYTES = 4 << 20;
@@ -30,8 +33,7 @@ final class DeltaCache {
     /** A load ends after this time, and a failed one is not repeated for as long. */
     private static final long LOAD_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-    final DeltaService service;
-    private final EventLoop loop;
+    private final DeltaService service; private final EventLoop loop;
     private final SchedulerConfig config;
     private final CostModel model;
 
@@ -47,15 +49,13 @@ final class DeltaCache {
     }
 
     /** The delta from one snapshot to a newer one with the same scorers and matcher. It rebases in both directions. */
-    static final class Entry {
-        final Snapshot older;
-        final Snapshot newer;
+    public static final class Entry { private final Snapshot older; private final Snapshot newer;
 
         private final List<Runnable> waiters = new ArrayList<>();
         private State state = State.LOADING;
-        private @Nullable DeltaIndex index;
+        private DeltaService.@Nullable Delta delta;
         private double catalogShare;
-        private long retryNanos = Long.MAX_VALUE;
+private long retryNanos = Long.MAX_VALUE;
 
         private Entry(Snapshot older, Snapshot newer) {
             this.older = older;
@@ -63,7 +63,7 @@ final class DeltaCache {
         }
 
         /** Runs {@code waiter} once the load has ended, which may be within this call. */
-        void runWhenLoaded(Runnable waiter) {
+public void runWhenLoaded(Runnable waiter) {
             if (state == State.LOADING) {
                 waiters.add(waiter);
             } else {
@@ -72,21 +72,20 @@ final class DeltaCache {
         }
 
         /** Returns null unless the delta is loaded and is worth using. */
-        @Nullable
-        DeltaIndex findIndex() {
-            return index;
-        }
+public DeltaService.@Nullable Delta findDelta() {
+return delta;
+}
 
-        double getCatalogShare() {
-            return catalogShare;
-        }
+        public double getCatalogShare() {
+return catalogShare;
+}
 
-        private long getHeapBytes() {
-            return index == null ? 0 : index.getHeapBytes();
+private long getHeapBytes() {
+            return delta == null ? 0 : delta.index().getHeapBytes() + delta.encoding().size();
         }
     }
 
-    DeltaCache(EventLoop loop, SchedulerConfig config, CostModel model, DeltaService service) {
+    public DeltaCache(EventLoop loop, SchedulerConfig config, CostModel model, DeltaService service) {
         this.loop = loop;
         this.config = config;
         this.model = model;
@@ -94,8 +93,7 @@ final class DeltaCache {
     }
 
     /** Returns the loaded or loading delta between two snapshots with the same scorers, or null if rows must be joined again. */
-    @Nullable
-    Entry findOrLoadDelta(Snapshot cached, Snapshot target) {
+    public @Nullable Entry findOrLoadDelta(Snapshot cached, Snapshot target) {
         // A new matcher changes verdicts although no rule has changed.
         if (cached.matchingVersion() != target.matchingVersion() || cached.ruleVersion() == target.ruleVersion()) {
             return null;
@@ -118,7 +116,22 @@ final class DeltaCache {
         return loadingCount < MAX_LOADING_COUNT ? startLoad(older, newer) : null;
     }
 
-    private Entry startLoad(Snapshot older, Snapshot newer) {
+    /** Passes the result of {@link Entry#findDelta} to {@code callback} after the load or after {@code timeoutNanos}, and never within this call. */
+void awaitDelta(@Nullable Entry entry, long timeoutNanos, Consumer<DeltaService.@Nullable Delta> callback) {
+if (entry == null) {
+loop.execute(() -> callback.accept(null));
+return;
+}
+var result = new CompletableFuture<Entry>();
+Cancellable timeout = loop.schedule(timeoutNanos, () -> result.complete(entry));
+entry.runWhenLoaded(() -> result.complete(entry));
+var _ = result.thenRun(() -> {
+timeout.cancel();
+loop.execute(() -> callback.accept(entry.findDelta()));
+});
+}
+
+private Entry startLoad(Snapshot older, Snapshot newer) {
         var entry = new Entry(older, newer);
         entries.addFirst(entry);
         service.loadSmallDelta(
@@ -137,7 +150,7 @@ final class DeltaCache {
         // One thread of this coordinator must rebase rows at least as fast as all its workers would join them.
         boolean isCheap = entry.catalogShare * model.getJoinCosts().getMeanCpuNanos()
                 <= model.predictBottleneckRowNanos() + (double) config.exchangeCpuNanos / config.maxBatchRowCount;
-        entry.index = isCheap ? delta.index() : null;
+        entry.delta = isCheap ? delta : null;
         endLoad(entry, isCheap ? State.LOADED : State.TOO_LARGE);
     }
 
