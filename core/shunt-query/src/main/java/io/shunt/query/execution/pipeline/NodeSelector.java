@@ -57,7 +57,8 @@ public final class NodeSelector {
         long scoreWaitNanos = fragment.getScorerCount() == 0
                 ? model.getScoreWaitNanos()
                 : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
-        List<NodeModel> nodes = pool.getNodes();
+        long maxBatchNanos = model.getMaxBatchNanos(pool, pipeline.getLane(), pipeline.getTimeoutNanos());
+List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;
         double bestRank = Double.POSITIVE_INFINITY;
@@ -69,7 +70,7 @@ public final class NodeSelector {
                     node.getQueuedNanos(pipeline.getLane(), pipeline.getTiming().getDueNanos(nowNanos), nowNanos);
             if (queuedNanos
                             >= (parallelism - 1 + config.windowBatchCount * model.getWorkerShare())
-                                    * (pipeline.getDeadlines().getMaxBatchNanos() + scoreWaitNanos)
+                                    * (maxBatchNanos + scoreWaitNanos)
                     || node.isSuspect()) {
                 continue;
             }

@@ -174,7 +174,7 @@ public final class RowScheduler {
             NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
-        long maxBatchNanos = head.pipeline.getDeadlines().getMaxBatchNanos();
+        long maxBatchNanos = model.getMaxBatchNanos(pool, lane, head.pipeline.getTimeoutNanos());
         boolean isPaced = lane == Lane.SCREEN && batcher.isPaced();
         double batchNanos = isPaced
                 ? model.computeScreenBatchNanos(pool, work, batcher.getRowIntervalNanos(), maxBatchNanos)
