@@ -1,5 +1,7 @@
 package io.shunt.catalog;
 
+import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.protocol.wire.StoredVersion;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.history.RuleTable;
@@ -101,15 +103,17 @@ class VersionDeltaTest {
         cluster.assertRefused(createRequest(1, 2, 100), ErrorCode.LIMIT_EXCEEDED, "after version=1");
     }
 
-    @Test
-void refusesALargeChangeWithoutBuildingATable() {
-cluster.upsert("first");
-cluster.change(TestCluster.createRules("rule", 100), List.of());
-var table = new RuleTable();
+    /** Neither change can be parsed. */
+@Test
+void refusesALargeChangeFromItsSizeAlone() {
+CatalogState empty = CatalogState.createEmpty();
+for (int version = 1; version <= 2; version++) {
+empty.history().append(StoredVersion.newBuilder().setInfo(VersionInfo.newBuilder().setVersion(version).setAddedCount(1)).setDelta(ByteString.copyFrom(new byte[1_000])).build());
+}
+var state = new CatalogState(empty.history(), 2, 2, false, empty.topology(), empty.topologyHash(), empty.recentChanges(), 0, false);
 
-assertThatThrownBy(() -> VersionDeltaBuilder.buildDelta(cluster.getLeader().getState(), table, createRequest(1, 2, 100).getGetDelta(), ByteString.EMPTY))
-.hasMessageContaining("have over 100 bytes");
-assertThat(table.listIds()).isEmpty();
+assertThatThrownBy(() -> VersionDeltaBuilder.buildDelta(state, new RuleTable(), createRequest(1, 2, 900).getGetDelta(), ByteString.EMPTY))
+.hasMessageContaining("have over 900 bytes");
 }
 
 private static DeltaIndex.CountedMatch joinScan(RuleIndex index, ScanFields scan) {
