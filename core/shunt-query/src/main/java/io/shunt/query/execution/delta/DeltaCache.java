@@ -95,7 +95,7 @@ private long getHeapBytes() {
     /** Returns the loaded or loading delta between two snapshots with the same scorers, or null if rows must be joined again. */
     public @Nullable Entry findOrLoadDelta(Snapshot cached, Snapshot target) {
         // A new matcher changes verdicts although no rule has changed.
-        if (cached.matchingVersion() != target.matchingVersion() || cached.ruleVersion() == target.ruleVersion()) {
+        if (cached.matchingVersion() != target.matchingVersion() || cached.ruleVersion() == target.ruleVersion() || isTooLarge(cached.ruleVersion(), target.ruleVersion())) {
             return null;
         }
         Snapshot older = cached.ruleVersion() < target.ruleVersion() ? cached : target;
@@ -103,11 +103,7 @@ private long getHeapBytes() {
         int loadingCount = 0;
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
-            if (entry.state == State.TOO_LARGE
-                    && older.ruleVersion() <= entry.older.ruleVersion()
-                    && entry.newer.ruleVersion() <= newer.ruleVersion()) {
-                return null;
-            }
+            
             if (entry.older.equals(older) && entry.newer.equals(newer) && loop.nanoTime() < entry.retryNanos) {
                 return entry.state == State.FAILED ? null : entry;
             }
@@ -116,7 +112,20 @@ private long getHeapBytes() {
         return loadingCount < MAX_LOADING_COUNT ? startLoad(older, newer) : null;
     }
 
-    /** Passes the result of {@link Entry#findDelta} to {@code callback} after the load or after {@code timeoutNanos}, and never within this call. */
+    /** Returns whether a delta within this range of versions has proved too large to be kept here. */
+boolean isTooLarge(long version, long otherVersion) {
+for (int index = 0; index < entries.size(); index++) {
+Entry entry = entries.get(index);
+if (entry.state == State.TOO_LARGE
+&& Math.min(version, otherVersion) <= entry.older.ruleVersion()
+&& entry.newer.ruleVersion() <= Math.max(version, otherVersion)) {
+return true;
+}
+}
+return false;
+}
+
+/** Passes the result of {@link Entry#findDelta} to {@code callback} after the load or after {@code timeoutNanos}, and never within this call. */
 void awaitDelta(@Nullable Entry entry, long timeoutNanos, Consumer<DeltaService.@Nullable Delta> callback) {
 if (entry == null) {
 loop.execute(() -> callback.accept(null));

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.delta;
 
+import io.shunt.query.execution.pipeline.VersionSwitch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScorerSet;
@@ -160,12 +161,19 @@ getDeltaTimeoutNanos(),
 delta -> runStep(() -> {
 if (delta != null) {
 onDelta(delta);
-} else if (pipeline.getVersionSwitch().predictRejoinNanos() < MIN_OWN_DELTA_REJOIN_NANOS) {
+} else if (prefersRejoin(origin)) {
 pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime());
 } else {
 loadOwnDelta();
 }
 }));
+}
+
+private boolean prefersRejoin(Snapshot origin) {
+VersionSwitch versionSwitch = pipeline.getVersionSwitch();
+return deltaCache.isTooLarge(origin.ruleVersion(), target.ruleVersion())
+? versionSwitch.predictRejoinNanos() < MIN_OWN_DELTA_REJOIN_NANOS
+: versionSwitch.isRejoinBrief();
 }
 
 /** A silent catalog must leave time to join again. */

@@ -22,9 +22,9 @@ public final class VersionSwitch {
     public void rebase(Plan newPlan, long nowNanos) {
         pipeline.getAdaptivePlan().rebase(newPlan, nowNanos);
         discardDemands(nowNanos);
-        // Fetching and compiling a delta takes about as long as two batches, for which a small screen does not wait.
+        // Sweeps share their delta, and together they would double the load.
 // Late passes could change the rows of a screen that a shared pipeline has already answered.
-if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos)) {
+if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && isRejoinBrief())) {
             rejoinRows(nowNanos);
         } else {
             pipeline.getRebaser().startPass();
@@ -42,7 +42,12 @@ if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && predictRejoinNa
         }
     }
 
-    /** Predicts the time in which the workers join all finished rows again. */
+    /** Returns whether joining again takes less than fetching and compiling a delta, which is about as long as two batches. */
+public boolean isRejoinBrief() {
+return predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos;
+}
+
+/** Predicts the time in which the workers join all finished rows again. */
     public double predictRejoinNanos() {
         double rowCount = ledger.getRows().size() - ledger.getUnfinishedCount();
         return scheduler.getAdmission().predictDrainNanos(rowCount)
