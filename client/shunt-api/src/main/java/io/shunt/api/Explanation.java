@@ -66,7 +66,7 @@ public record Explanation(
      * The rows of a sweep for which it used the work of other queries. A screen computes all of its rows.
      *
      * @param cachedRowCount rows whose verdicts were in the cache
-     * @param rebasedRowCount rows whose cached verdicts were updated with the changed rules
+     * @param rebasedRowCount rows whose cached verdicts were updated with the changed rules, or hold for the scores of new scorers
      * @param sharedRowCount rows that another query was computing
      * @param scoreHitCount rows that were joined for this query, with the scores of another
      */

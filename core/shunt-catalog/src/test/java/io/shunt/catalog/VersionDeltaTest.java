@@ -1,11 +1,7 @@
 package io.shunt.catalog;
 
-import io.shunt.protocol.wire.VersionInfo;
-import io.shunt.protocol.wire.StoredVersion;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.shunt.catalog.history.VersionDeltaBuilder;
-import io.shunt.catalog.history.RuleTable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
@@ -15,13 +11,17 @@ import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.RuleMode;
 import io.shunt.api.Scan;
+import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.DeltaIndex;
 import io.shunt.rules.RuleIndex;
 import java.time.Instant;
@@ -104,19 +104,36 @@ class VersionDeltaTest {
     }
 
     /** Neither change can be parsed. */
-@Test
-void refusesALargeChangeFromItsSizeAlone() {
-CatalogState empty = CatalogState.createEmpty();
-for (int version = 1; version <= 2; version++) {
-empty.history().append(StoredVersion.newBuilder().setInfo(VersionInfo.newBuilder().setVersion(version).setAddedCount(1)).setDelta(ByteString.copyFrom(new byte[1_000])).build());
-}
-var state = new CatalogState(empty.history(), 2, 2, false, empty.topology(), empty.topologyHash(), empty.recentChanges(), 0, false);
+    @Test
+    void refusesALargeChangeFromItsSizeAlone() {
+        CatalogState empty = CatalogState.createEmpty();
+        for (int version = 1; version <= 2; version++) {
+            empty.history()
+                    .append(StoredVersion.newBuilder()
+                            .setInfo(
+                                    VersionInfo.newBuilder().setVersion(version).setAddedCount(1))
+                            .setDelta(ByteString.copyFrom(new byte[1_000]))
+                            .build());
+        }
+        var state = new CatalogState(
+                empty.history(),
+                2,
+                2,
+                false,
+                empty.topology(),
+                empty.topologyHash(),
+                empty.recentChanges(),
+                0,
+                false,
+                empty.proposals(),
+                empty.audit());
 
-assertThatThrownBy(() -> VersionDeltaBuilder.buildDelta(state, new RuleTable(), createRequest(1, 2, 900).getGetDelta(), ByteString.EMPTY))
-.hasMessageContaining("have over 900 bytes");
-}
+        assertThatThrownBy(() -> VersionDeltaBuilder.buildDelta(
+                        state, new RuleTable(), createRequest(1, 2, 900).getGetDelta(), ByteString.EMPTY))
+                .hasMessageContaining("have over 900 bytes");
+    }
 
-private static DeltaIndex.CountedMatch joinScan(RuleIndex index, ScanFields scan) {
+    private static DeltaIndex.CountedMatch joinScan(RuleIndex index, ScanFields scan) {
         RuleMatcher.Match match = index.match(scan, SCORES);
         return new DeltaIndex.CountedMatch(match, index.countBlockingRules(match.ruleIds()));
     }

@@ -107,24 +107,24 @@ class RebaseTest {
     }
 
     /** Each of these parts takes the workers a few milliseconds, but many run whenever a version is activated. */
-@Test
-void smallPartsShareOneDeltaAndJoinNoRowAgain() {
-List<EncodedScan> scans = SCANS.subList(0, 20);
-cluster.workers.values().forEach(worker -> worker.storedScans.clear());
-cluster.storeEverywhere(scans);
-List<Long> queryIds = List.of(7L, 8L, 9L);
-queryIds.forEach(queryId -> cluster.await(callSweep(queryId)));
-joinedRowCount = 0;
-cluster.activeVersion = 2;
+    @Test
+    void smallPartsShareOneDeltaAndJoinNoRowAgain() {
+        List<EncodedScan> scans = SCANS.subList(0, 20);
+        cluster.workers.values().forEach(worker -> worker.storedScans.clear());
+        cluster.storeEverywhere(scans);
+        List<Long> queryIds = List.of(7L, 8L, 9L);
+        queryIds.forEach(queryId -> cluster.await(callSweep(queryId)));
+        joinedRowCount = 0;
+        cluster.activeVersion = 2;
 
-List<Long> requestIds = queryIds.stream().map(this::callSweep).toList();
+        List<Long> requestIds = queryIds.stream().map(this::callSweep).toList();
 
-requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), scans, 2));
-assertThat(joinedRowCount).isZero();
-assertThat(cluster.deltaReadCount).isEqualTo(1);
-}
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), scans, 2));
+        assertThat(joinedRowCount).isZero();
+        assertThat(cluster.deltaReadCount).isEqualTo(1);
+    }
 
-private void assertJoinsAgain() {
+    private void assertJoinsAgain() {
         sweepAt(1, 0);
 
         assertExactResult(cluster.await(sweepAt(2, 1_000)), SCANS, 2);
@@ -135,11 +135,11 @@ private void assertJoinsAgain() {
     private long sweepAt(long version, int minJoinedRowCount) {
         cluster.scheduler.runUntil(() -> joinedRowCount >= minJoinedRowCount, Duration.ofSeconds(5));
         cluster.activeVersion = version;
-return callSweep(7);
-}
+        return callSweep(7);
+    }
 
-private long callSweep(long queryId) {
-return cluster.submit(
+    private long callSweep(long queryId) {
+        return cluster.submit(
                 Request.newBuilder()
                         .setProgressIntervalMicros(500_000)
                         .setSweep(TestCluster.createSweep().setQueryId(queryId).addPartCoordinators("coordinator-0")),

@@ -1,16 +1,13 @@
 package io.shunt.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shunt.worker.StandInScorer;
-import io.shunt.api.Scorer;
-import io.shunt.api.Conditions;
-import io.shunt.api.Action;
-import io.shunt.api.Rule;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ClientMessage;
@@ -20,6 +17,7 @@ import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.execution.EndedQuery;
+import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sweeps use the scores and verdicts of other queries. Every rule version blocks other rows. */
 class ReuseTest {
@@ -241,8 +241,8 @@ class ReuseTest {
 
     @Test
     void scoresEveryRowAgainUnderOtherScorersButKeepsItsVerdict() {
-screenAll();
-activateScorer(_ -> 1_234);
+        screenAll();
+        activateScorer(_ -> 1_234);
 
         ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
 
@@ -250,51 +250,63 @@ activateScorer(_ -> 1_234);
                 .hasSameSizeAs(SCANS)
                 .extracting(RowVerdict::getScoresList)
                 .containsOnly(List.of(1_234));
-assertThat(joinedRowCount).isZero();
-assertThat(result.getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
-assertThat(cluster.await(cluster.sweep(5_000)).getResult().getTrace().getReuse().getCachedRowCount()).isEqualTo(SCANS.size());
-}
+        assertThat(joinedRowCount).isZero();
+        assertThat(result.getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
+        assertThat(cluster.await(cluster.sweep(5_000))
+                        .getResult()
+                        .getTrace()
+                        .getReuse()
+                        .getCachedRowCount())
+                .isEqualTo(SCANS.size());
+    }
 
-/** With {@code ruleVersion} 2, a rebase has brought the threshold into the cached verdicts. */
-@ParameterizedTest
-@ValueSource(longs = {1, 2})
-void joinsOnlyTheRowsWhoseNewScoreCrossesAThreshold(long ruleVersion) {
-var rule = new Rule("risky", Action.BLOCK, "", Conditions.builder().minScore(2_000).build());
-cluster.workers.values().forEach(worker -> worker.furtherRules = version -> version == ruleVersion ? List.of(rule) : List.of());
-screenAll();
-sweepAt(ruleVersion);
-activateScorer(scan -> scan.id().endsWith("7") ? 2_000 : 1_999);
+    /** With {@code ruleVersion} 2, a rebase has brought the threshold into the cached verdicts. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void joinsOnlyTheRowsWhoseNewScoreCrossesAThreshold(long ruleVersion) {
+        var rule = new Rule(
+                "risky", Action.BLOCK, "", Conditions.builder().minScore(2_000).build());
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.furtherRules = version -> version == ruleVersion ? List.of(rule) : List.of());
+        screenAll();
+        sweepAt(ruleVersion);
+        activateScorer(scan -> scan.id().endsWith("7") ? 2_000 : 1_999);
 
-ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
+        ResultSummary result = cluster.await(cluster.sweep(5_000)).getResult();
 
-assertThat(TestCluster.decodeRows(result)).hasSameSizeAs(SCANS).allSatisfy(row -> assertThat(row.getRuleIdsList().contains("risky")).isEqualTo(row.getScores(0) == 2_000));
-assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
+        assertThat(TestCluster.decodeRows(result))
+                .hasSameSizeAs(SCANS)
+                .allSatisfy(row ->
+                        assertThat(row.getRuleIdsList().contains("risky")).isEqualTo(row.getScores(0) == 2_000));
+        assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
 
-joinedRowCount = 0;
-activateScorer(_ -> 0);
+        joinedRowCount = 0;
+        activateScorer(_ -> 0);
 
-assertThat(TestCluster.decodeRows(cluster.await(cluster.sweep(5_000)).getResult())).noneMatch(row -> row.getRuleIdsList().contains("risky"));
-assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
-}
+        assertThat(TestCluster.decodeRows(cluster.await(cluster.sweep(5_000)).getResult()))
+                .noneMatch(row -> row.getRuleIdsList().contains("risky"));
+        assertThat(joinedRowCount).isEqualTo(SCANS.size() / 10);
+    }
 
-@Test
-void joinsAgainIfBothTheScorersAndTheRulesHaveChanged() {
-screenAll();
-activateScorer(StandInScorer.createWithoutCost("risk"));
+    @Test
+    void joinsAgainIfBothTheScorersAndTheRulesHaveChanged() {
+        screenAll();
+        activateScorer(StandInScorer.createWithoutCost("risk"));
 
-sweepAt(2);
+        sweepAt(2);
 
-assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
-}
+        assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+    }
 
-private void activateScorer(Scorer scorer) {
-long digest = cluster.topology.getState().getScorerDigest() + 1;
-cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(digest, scorer));
-cluster.topology = new Topology(cluster.topology.getState().toBuilder()
-.setEpoch(cluster.topology.getEpoch() + 1)
-.setScorerDigest(digest)
-.build());
-}
+    private void activateScorer(Scorer scorer) {
+        long digest = cluster.topology.getState().getScorerDigest() + 1;
+        cluster.workers.values().forEach(worker -> worker.scorerByDigest.put(digest, scorer));
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .setScorerDigest(digest)
+                .build());
+    }
 
     @Test
     void keepsNoFailure() {

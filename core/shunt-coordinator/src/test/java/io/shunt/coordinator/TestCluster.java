@@ -1,7 +1,5 @@
 package io.shunt.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import io.shunt.protocol.ScoreRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +16,7 @@ import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.RuleVersions;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.SliceSource;
@@ -108,6 +107,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One coordinator and real workers on a virtual clock, with a scripted catalog and scripted replicas. */
 final class TestCluster {
@@ -268,13 +268,15 @@ final class TestCluster {
             return new RowMatcher() {
                 @Override
                 public Match match(ScanFields scan, int[] scores) {
-                    return index.match(scan, scores); }
+                    return index.match(scan, scores);
+                }
 
-@Override
-public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
-beforeJoining.accept(scan);
-return index.tryMatch(scan, scores, Integer.MAX_VALUE, onRanges);
-}
+                @Override
+                public @Nullable Match tryMatch(
+                        ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
+                    beforeJoining.accept(scan);
+                    return index.tryMatch(scan, scores, Integer.MAX_VALUE, onRanges);
+                }
 
                 @Override
                 public int countBlockingRules(List<String> ruleIds) {

@@ -1,11 +1,11 @@
 package io.shunt.protocol;
 
-import java.util.function.Consumer;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RuleMatcher} that reads a scan's encoding directly, so that a join decodes no row. */
@@ -17,7 +17,8 @@ public interface RowMatcher extends RuleMatcher {
      *
      * @param onRanges gets the scores for which the match is the same
      */
-    @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges);
+    @Nullable
+    Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges);
 
     /** Returns how many of the rules with these distinct ids block. */
     int countBlockingRules(List<String> ruleIds);

@@ -99,7 +99,7 @@ record Bounds(long minWeightG, long maxWeightG, long minValueCents, long maxValu
     }
 
     /** Tests the weight and the value. */
-boolean containsMeasures(ScanFields scan) {
+    boolean containsMeasures(ScanFields scan) {
         return scan.getWeightG() >= minWeightG
                 && scan.getWeightG() <= maxWeightG
                 && scan.getValueCents() >= minValueCents
@@ -129,7 +129,7 @@ boolean containsMeasures(ScanFields scan) {
         for (int dimension = FIRST_SCORE_DIMENSION; dimension < point.length; dimension++) {
             int scorerIndex = dimension - FIRST_SCORE_DIMENSION;
             // Around an activation, a query can lack the last scorers, which no rule of its version uses.
-// If one did, the maximum makes it a candidate, so that its test throws instead of clearing the scan.
+            // If one did, the maximum makes it a candidate, so that its test throws instead of clearing the scan.
             point[dimension] = scorerIndex < scores.length ? scores[scorerIndex] : Integer.MAX_VALUE;
         }
     }

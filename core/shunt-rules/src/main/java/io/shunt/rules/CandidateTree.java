@@ -73,7 +73,7 @@ final class CandidateTree {
     }
 
     private boolean isDominated(int offset, ScanFeatures scan) {
-int[] point = scan.point;
+        int[] point = scan.point;
         if (data[offset] > point[0]
                 || data[offset + 1] > point[1]
                 || data[offset + 2] > point[2]
@@ -81,7 +81,8 @@ int[] point = scan.point;
             return false;
         }
         for (int dimension = Bounds.FIRST_SCORE_DIMENSION; dimension < point.length; dimension++) {
-            if (!scan.compareScore(dimension - Bounds.FIRST_SCORE_DIMENSION, point[dimension], data[offset + dimension])) {
+            if (!scan.compareScore(
+                    dimension - Bounds.FIRST_SCORE_DIMENSION, point[dimension], data[offset + dimension])) {
                 return false;
             }
         }

@@ -1,11 +1,10 @@
 package io.shunt.rules;
 
-import java.util.Objects;
-import io.shunt.protocol.ScoreRanges;
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -18,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -58,21 +58,28 @@ public final class DeltaIndex {
      *
      * @param scoreRanges the scores for which the match is the same, or null if those are unknown
      */
-    public record CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand, @Nullable ScoreRanges scoreRanges) {
-public CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand) {
-this(match, blockingRuleCount, demand, null);
-}
+    public record CountedMatch(
+            RuleMatcher.Match match,
+            int blockingRuleCount,
+            ScorerDemand demand,
+            @Nullable ScoreRanges scoreRanges) {
+        public CountedMatch(RuleMatcher.Match match, int blockingRuleCount, ScorerDemand demand) {
+            this(match, blockingRuleCount, demand, null);
+        }
+
         public CountedMatch(RuleMatcher.Match match, int blockingRuleCount) {
             this(match, blockingRuleCount, ScorerDemand.NONE);
         }
 
         public CountedMatch withDemand(ScorerDemand newDemand) {
             return newDemand.equals(demand) ? this : new CountedMatch(match, blockingRuleCount, newDemand, scoreRanges);
-}
+        }
 
-public CountedMatch withScoreRanges(@Nullable ScoreRanges newRanges) {
-return Objects.equals(newRanges, scoreRanges) ? this : new CountedMatch(match, blockingRuleCount, demand, newRanges);
-}
+        public CountedMatch withScoreRanges(@Nullable ScoreRanges newRanges) {
+            return Objects.equals(newRanges, scoreRanges)
+                    ? this
+                    : new CountedMatch(match, blockingRuleCount, demand, newRanges);
+        }
         /** Returns the match under {@code toVersion} of a scan that has this one under {@code fromVersion}. It keeps the demand, but no score ranges. */
         public CountedMatch translate(List<Form> matchingForms, long fromVersion, long toVersion) {
             Set<String> ruleIds = new TreeSet<>(match.ruleIds());
@@ -223,18 +230,19 @@ return Objects.equals(newRanges, scoreRanges) ? this : new CountedMatch(match, b
 
     public List<Form> findForms(ScanFields scan, int[] scores) {
         List<Form> matchingForms = new ArrayList<>();
-var _ = collectForms(scan, scores, matchingForms);
-return matchingForms;
-}
+        var _ = collectForms(scan, scores, matchingForms);
+        return matchingForms;
+    }
 
-/** Returns the scores for which the same forms match. */
-private ScoreRanges collectForms(ScanFields scan, int[] scores, List<Form> matchingForms) {
-ScoreRanges ranges = ScoreRanges.UNBOUNDED;
+    /** Returns the scores for which the same forms match. */
+    private ScoreRanges collectForms(ScanFields scan, int[] scores, List<Form> matchingForms) {
+        ScoreRanges ranges = ScoreRanges.UNBOUNDED;
         for (RuleIndex index : indexes) {
-            ranges = ranges.intersect(index.forEachBaseMatch(scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position)))));
+            ranges = ranges.intersect(index.forEachBaseMatch(
+                    scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position)))));
         }
-return ranges;
-}
+        return ranges;
+    }
 
     /**
      * Returns the match under {@code toVersion} of a scan that has {@code match} under {@code fromVersion}, which may be that
@@ -270,9 +278,10 @@ return ranges;
     private CountedMatch translateMatch(
             CountedMatch match, ScanFields scan, int[] scores, long fromVersion, long toVersion) {
         List<Form> matchingForms = new ArrayList<>();
-ScoreRanges formRanges = collectForms(scan, scores, matchingForms);
+        ScoreRanges formRanges = collectForms(scan, scores, matchingForms);
         return (matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion))
-.withScoreRanges(match.scoreRanges() == null ? null : match.scoreRanges().intersect(formRanges));
+                .withScoreRanges(
+                        match.scoreRanges() == null ? null : match.scoreRanges().intersect(formRanges));
     }
 
     /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */

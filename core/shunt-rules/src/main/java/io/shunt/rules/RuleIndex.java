@@ -1,12 +1,12 @@
 package io.shunt.rules;
 
-import io.shunt.protocol.ScoreRanges;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
@@ -182,8 +182,8 @@ public final class RuleIndex implements RowMatcher {
         ScanFeatures features = loadFeatures(scan, scores);
         Match baseMatch = addMatches(base, deletedBaseOrdinals, features, Match.CLEAR, maxMatchCount);
         Match match = baseMatch == null ? null : addMatches(delta, NO_ORDINALS, features, baseMatch, maxMatchCount);
-onRanges.accept(features.scoreRanges);
-return match;
+        onRanges.accept(features.scoreRanges);
+        return match;
     }
 
     @Override
@@ -251,7 +251,7 @@ return match;
     }
 
     /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. Returns the scores for which those are the same. */
- ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
+    ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
         ScanFeatures features = loadFeatures(scan, scores);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
@@ -259,7 +259,7 @@ return match;
                 action.accept(base.rules.getId(ordinals.get(index)));
             }
         }
-return features.scoreRanges;
+        return features.scoreRanges;
     }
 
     /** Returns how many rules of the base segment {@link #match} evaluates. */

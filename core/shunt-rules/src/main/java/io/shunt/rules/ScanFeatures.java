@@ -1,10 +1,10 @@
 package io.shunt.rules;
 
-import io.shunt.protocol.ScoreRanges;
 import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.codec.ScanFields;
 
 /**
@@ -25,8 +25,8 @@ final class ScanFeatures {
 
     final IntList candidateOrdinals = new IntList();
     int[] point = {};
-/** Narrowed by each comparison of a score. */
-ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
+    /** Narrowed by each comparison of a score. */
+    ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
 
     final FieldText shipper = new FieldText(SHIPPER_FIELD_NUMBER, Terms.PARTY);
     final FieldText consignee = new FieldText(CONSIGNEE_FIELD_NUMBER, Terms.PARTY);
@@ -52,7 +52,7 @@ ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
         }
         features.fields = scan;
         features.scores = scores;
-features.scoreRanges = ScoreRanges.UNBOUNDED;
+        features.scoreRanges = ScoreRanges.UNBOUNDED;
         features.shipper.reset(version);
         features.consignee.reset(version);
         features.description.reset(version);
@@ -91,14 +91,15 @@ features.scoreRanges = ScoreRanges.UNBOUNDED;
 
     boolean isWithin(Bounds bounds) {
         return bounds.containsMeasures(fields)
- && (bounds.scorerIndex() < 0 || compareScore(bounds.scorerIndex(), scores[bounds.scorerIndex()], bounds.minScore()));
-}
+                && (bounds.scorerIndex() < 0
+                        || compareScore(bounds.scorerIndex(), scores[bounds.scorerIndex()], bounds.minScore()));
+    }
 
-/** Returns whether {@code score} reaches {@code threshold}. Every test of a score must use it. */
-boolean compareScore(int scorerIndex, int score, int threshold) {
-scoreRanges = scoreRanges.addComparison(scorerIndex, score, threshold);
-return score >= threshold;
-}
+    /** Returns whether {@code score} reaches {@code threshold}. Every test of a score must use it. */
+    boolean compareScore(int scorerIndex, int score, int threshold) {
+        scoreRanges = scoreRanges.addComparison(scorerIndex, score, threshold);
+        return score >= threshold;
+    }
 
     private void collectFuzzyKeys(FieldText name, KeyFilter filter) {
         for (NormalizedText reading : name.getReadings(fields)) {

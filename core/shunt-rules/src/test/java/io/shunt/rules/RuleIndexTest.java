@@ -1,6 +1,5 @@
 package io.shunt.rules;
 
-import io.shunt.protocol.ScoreRanges;
 import static io.shunt.testkit.RandomRules.SCORERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.checker.NaiveMatcher;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.testkit.RandomRules;
@@ -43,30 +43,31 @@ class RuleIndexTest {
     }
 
     @Test
-void matchIsTheSameForAllScoresInItsRanges() {
-RandomRules generator = new RandomRules(9);
-RuleIndex index = RuleIndex.build(generator.createRules(300), SCORERS).apply(List.of(generator.createRule("added")), List.of());
-int keptCount = 0;
-int changedCount = 0;
-for (int scanIndex = 0; scanIndex < 3_000; scanIndex++) {
-ScanFields scan = ScanCodec.locateFields(ScanCodec.encode(generator.createScan()));
-int[] scores = generator.createScores();
-int[] otherScores = generator.createScores();
-List<ScoreRanges> ranges = new ArrayList<>();
-Match match = index.tryMatch(scan, scores, Integer.MAX_VALUE, ranges::add);
-Match otherMatch = index.match(scan, otherScores);
+    void matchIsTheSameForAllScoresInItsRanges() {
+        RandomRules generator = new RandomRules(9);
+        RuleIndex index = RuleIndex.build(generator.createRules(300), SCORERS)
+                .apply(List.of(generator.createRule("added")), List.of());
+        int keptCount = 0;
+        int changedCount = 0;
+        for (int scanIndex = 0; scanIndex < 3_000; scanIndex++) {
+            ScanFields scan = ScanCodec.locateFields(ScanCodec.encode(generator.createScan()));
+            int[] scores = generator.createScores();
+            int[] otherScores = generator.createScores();
+            List<ScoreRanges> ranges = new ArrayList<>();
+            Match match = index.tryMatch(scan, scores, Integer.MAX_VALUE, ranges::add);
+            Match otherMatch = index.match(scan, otherScores);
 
-assertThat(ranges.getFirst().contains(scores)).isTrue();
-if (ranges.getFirst().contains(otherScores)) {
-assertThat(otherMatch).isEqualTo(match);
-keptCount++;
-}
-changedCount += otherMatch.equals(match) ? 0 : 1;
-}
-assertThat(List.of(keptCount, changedCount)).allMatch(count -> count >= 30);
-}
+            assertThat(ranges.getFirst().contains(scores)).isTrue();
+            if (ranges.getFirst().contains(otherScores)) {
+                assertThat(otherMatch).isEqualTo(match);
+                keptCount++;
+            }
+            changedCount += otherMatch.equals(match) ? 0 : 1;
+        }
+        assertThat(List.of(keptCount, changedCount)).allMatch(count -> count >= 30);
+    }
 
-@Property(tries = 30, seed = "5")
+    @Property(tries = 30, seed = "5")
     void agreesWithTheCheckersMatcher(@ForAll long seed) {
         RandomRules generator = new RandomRules(seed);
         List<Rule> rules = generator.createRules(1_000);

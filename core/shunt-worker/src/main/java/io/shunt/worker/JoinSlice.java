@@ -1,13 +1,12 @@
 package io.shunt.worker;
 
-import java.util.function.Consumer;
-import io.shunt.protocol.ScoreRanges;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.MatchCodec;
@@ -15,6 +14,7 @@ import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.TaskOutput;
+import java.util.function.Consumer;
 
 /** A few milliseconds of one task's join. It is the unit of preemption. */
 final class JoinSlice implements Runnable {
@@ -31,10 +31,11 @@ final class JoinSlice implements Runnable {
     private final long joinCostNanos;
     private final long targetCpuNanos;
     private final ScanParser parser = new ScanParser();
-/** Those of the last row. */
-private ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
+    /** Those of the last row. */
+    private ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
+
     private final Consumer<ScoreRanges> onScoreRanges = ranges -> scoreRanges = ranges;
-private long cpuNanos;
+    private long cpuNanos;
     private double workNanos;
 
     /** The slice has ended before a large row. */
@@ -99,26 +100,31 @@ private long cpuNanos;
         ScorerDemand demand = matcher.findDemand(scan, task.onDemandScorers);
         ScorerSet visibleScorers = task.visibleScorers == null ? demand.scorers() : task.visibleScorers;
         scoreRanges = ScoreRanges.UNBOUNDED;
-// A row that lacks a score returns only its demand, and is joined again with that score.
+        // A row that lacks a score returns only its demand, and is joined again with that score.
         RuleMatcher.Match match = task.knownScorers.containsAll(visibleScorers)
                 ? matcher.tryMatch(
                         scan,
                         task.onDemandScorers.minus(visibleScorers).maskScores(scores),
-                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT, onScoreRanges) : RuleMatcher.Match.CLEAR;
+                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT,
+                        onScoreRanges)
+                : RuleMatcher.Match.CLEAR;
         if (match == null) {
             task.hasLargeRow = true;
             isStopped = true;
             return 0;
         }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        if (!match.isEmpty() || !demand.scorers().isEmpty() || !scoreRanges.ranges().isEmpty()) {
+        if (!match.isEmpty()
+                || !demand.scorers().isEmpty()
+                || !scoreRanges.ranges().isEmpty()) {
             TaskOutput.Match encodedMatch = MatchCodec.encode(
                     match, match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0);
             task.output.addMatches(TaskOutput.RowMatch.newBuilder()
                     .setRowIndex(rowIndex)
                     .setMatch(encodedMatch.toByteString())
                     .addAllNeededScorerIndexes(demand.scorers().indexes())
-                    .addAllNeedingRuleCounts(demand.ruleCounts()).addAllScoreRanges(MatchCodec.encodeScoreRanges(scoreRanges)));
+                    .addAllNeedingRuleCounts(demand.ruleCounts())
+                    .addAllScoreRanges(MatchCodec.encodeScoreRanges(scoreRanges)));
         }
         return match.ruleIds().size() + match.shadowRuleIds().size();
     }

@@ -1,6 +1,5 @@
 package io.shunt.catalog.history;
 
-import io.shunt.protocol.wire.VersionInfo;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -12,6 +11,7 @@ import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.protocol.wire.VersionInfo;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -20,9 +20,9 @@ import java.util.Set;
 /** Combines the changes between two versions into one {@link VersionDelta}. */
 public final class VersionDeltaBuilder {
     /** The tag and the length of one rule or id in a {@link RuleDelta}. */
-private static final int MAX_FRAMING_BYTES = 5;
+    private static final int MAX_FRAMING_BYTES = 5;
 
-private final CatalogState state;
+    private final CatalogState state;
     private final GetDelta request;
     private final RuleTable firstTable;
     private final VersionDelta.Builder delta = VersionDelta.newBuilder();
@@ -48,9 +48,14 @@ private final CatalogState state;
         }
         state.checkNotSkipped(request.getFromVersion());
         state.checkNotSkipped(toVersion);
-        // After a large change every coordinator asks at once, and the refusal must not parse that change or replay the history.
-checkByteCount(request, state.listVersions(request.getFromVersion(), toVersion).stream().mapToLong(VersionDeltaBuilder::estimateChangeBytes).sum());
-var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
+        // After a large change every coordinator asks at once, and the refusal must not parse that change or replay the
+        // history.
+        checkByteCount(
+                request,
+                state.listVersions(request.getFromVersion(), toVersion).stream()
+                        .mapToLong(VersionDeltaBuilder::estimateChangeBytes)
+                        .sum());
+        var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
         for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
             if (version.getInfo().getMatchingVersion() != 0) {
                 builder.renewAllForms(version.getInfo().getVersion());
@@ -70,20 +75,23 @@ var builder = new VersionDeltaBuilder(state, request, table.getTable(state, requ
     }
 
     /** Returns the bytes of the rules and deleted ids of {@code version}, rounded down. The earlier forms are not counted. */
-private static long estimateChangeBytes(StoredVersion version) {
-VersionInfo info = version.getInfo();
-long itemCount = (long) info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount();
-return Math.max(0, version.getDelta().size() - MAX_FRAMING_BYTES * itemCount);
-}
+    private static long estimateChangeBytes(StoredVersion version) {
+        VersionInfo info = version.getInfo();
+        long itemCount = (long) info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount();
+        return Math.max(0, version.getDelta().size() - MAX_FRAMING_BYTES * itemCount);
+    }
 
-private static void checkByteCount(GetDelta request, long byteCount) {
-long maxBytes = Math.min(request.getMaxBytes(), Limits.MAX_REQUEST_BYTES);
-if (byteCount > maxBytes) {
-throw new ShuntException(ErrorCode.LIMIT_EXCEEDED, "the rules that changed after version=%d have over %d bytes; use a later version, or a sweep".formatted(request.getFromVersion(), maxBytes));
-}
-}
+    private static void checkByteCount(GetDelta request, long byteCount) {
+        long maxBytes = Math.min(request.getMaxBytes(), Limits.MAX_REQUEST_BYTES);
+        if (byteCount > maxBytes) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rules that changed after version=%d have over %d bytes; use a later version, or a sweep"
+                            .formatted(request.getFromVersion(), maxBytes));
+        }
+    }
 
-/** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
+    /** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
     private void renewAllForms(long version) {
         Set<String> ids = new LinkedHashSet<>(firstTable.listIds());
         ids.addAll(openFormById.keySet());

@@ -22,9 +22,9 @@ public final class CostModel {
     private static final double MAX_INTAKE_SLACK_SHARE = 0.45;
 
     /** A sweep hardly notices batches that take this share of its timeout. */
-private static final double MIN_BATCH_TIMEOUT_SHARE = 1.0 / 64;
+    private static final double MIN_BATCH_TIMEOUT_SHARE = 1.0 / 64;
 
-private final SchedulerConfig config;
+    private final SchedulerConfig config;
     /** By scorer index. */
     private final List<ScorerModel> scorers = new ArrayList<>();
 
@@ -52,19 +52,19 @@ private final SchedulerConfig config;
     }
 
     /**
-* Returns the longest running time of a batch of a query with this timeout. A worker runs the batches of all its shards in
-* turn, and a sweep waits for the slowest of many workers, so a short sweep's batch is no longer than its shard's window.
-*/
-public long getMaxBatchNanos(NodePool pool, Lane lane, long timeoutNanos) {
-long maxNanos = config.getMaxBatchNanos(timeoutNanos);
-if (lane == Lane.SCREEN || !pool.equals(joinPool)) {
-return maxNanos;
-}
-double windowNanos = config.windowBatchCount * workerShare * config.maxBatchNanos;
-return Math.min(maxNanos, (long) Math.max(windowNanos, MIN_BATCH_TIMEOUT_SHARE * timeoutNanos));
-}
+     * Returns the longest running time of a batch of a query with this timeout. A worker runs the batches of all its shards in
+     * turn, and a sweep waits for the slowest of many workers, so a short sweep's batch is no longer than its shard's window.
+     */
+    public long getMaxBatchNanos(NodePool pool, Lane lane, long timeoutNanos) {
+        long maxNanos = config.getMaxBatchNanos(timeoutNanos);
+        if (lane == Lane.SCREEN || !pool.equals(joinPool)) {
+            return maxNanos;
+        }
+        double windowNanos = config.windowBatchCount * workerShare * config.maxBatchNanos;
+        return Math.min(maxNanos, (long) Math.max(windowNanos, MIN_BATCH_TIMEOUT_SHARE * timeoutNanos));
+    }
 
-/** Makes drained workers usable while no other can join or score. It takes full effect with {@link #refresh}. */
+    /** Makes drained workers usable while no other can join or score. It takes full effect with {@link #refresh}. */
     public void updateDrainFallback(long nowNanos) {
         boolean lacksScorer = !hasUndrainedScorer(nowNanos);
         intakePool.setDrainIgnored(lacksScorer);

@@ -37,11 +37,14 @@ public record Snapshot(
     }
 
     /** Returns whether equal scores give a row the same verdict under both snapshots. */
-public boolean hasRulesOf(Snapshot other) {
-return ruleVersion == other.ruleVersion && contentHash.equals(other.contentHash) && matchingVersion == other.matchingVersion && onDemandScorers.equals(other.onDemandScorers);
-}
+    public boolean hasRulesOf(Snapshot other) {
+        return ruleVersion == other.ruleVersion
+                && contentHash.equals(other.contentHash)
+                && matchingVersion == other.matchingVersion
+                && onDemandScorers.equals(other.onDemandScorers);
+    }
 
-/** Returns the scorers that every row needs. */
+    /** Returns the scorers that every row needs. */
     public ScorerSet computeAlwaysScorers() {
         return ScorerSet.ofFirst(scorerNames.size()).minus(onDemandScorers);
     }

@@ -1,13 +1,13 @@
 package io.shunt.query.reuse;
 
-import io.shunt.query.execution.delta.DeltaService;
-import io.shunt.query.execution.delta.DeltaCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.query.execution.delta.DeltaCache;
+import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.query.reuse.RowResult.VersionedMatch;
 import io.shunt.rules.DeltaIndex;
@@ -69,7 +69,8 @@ final class RebaseBatch<R> {
             if (loaded == null) {
                 commitResults(dropVerdicts());
             } else {
-                reuse.deltaService.runInBackground(() -> rebaseRows(loaded),
+                reuse.deltaService.runInBackground(
+                        () -> rebaseRows(loaded),
                         results -> session.pipeline.runStep(() -> commitResults(results)),
                         _ -> session.pipeline.runStep(() -> commitResults(dropVerdicts())));
             }
@@ -92,13 +93,14 @@ final class RebaseBatch<R> {
             costFactorSum += scan.getCostFactor();
             int[] scores = cachedResults.get(rowIndex).scores();
             VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
-            DeltaIndex.CountedMatch match = loaded.index().rebaseMatch(
-                    verdict.match(),
-                    scan,
-                    scores,
-                    target.onDemandScorers(),
-                    verdict.snapshot().ruleVersion(),
-                    target.ruleVersion());
+            DeltaIndex.CountedMatch match = loaded.index()
+                    .rebaseMatch(
+                            verdict.match(),
+                            scan,
+                            scores,
+                            target.onDemandScorers(),
+                            verdict.snapshot().ruleVersion(),
+                            target.ruleVersion());
             // A truncated list of shadow rules would stay so in the cache, even once few of them are left.
             boolean needsJoin = match == null || match.match().isShadowTruncated();
             results.add(

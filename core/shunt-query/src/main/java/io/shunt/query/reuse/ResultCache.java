@@ -1,8 +1,8 @@
 package io.shunt.query.reuse;
 
-import io.shunt.rules.DeltaIndex;
 import io.shunt.api.RowKey;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,9 +23,9 @@ final class ResultCache {
     private final List<CacheGeneration> generations = new ArrayList<>();
 
     /** A snapshot for each of the last two scorer digests, newest first. */
-private final List<Snapshot> recentScorers = new ArrayList<>();
+    private final List<Snapshot> recentScorers = new ArrayList<>();
 
-private final int maxLength;
+    private final int maxLength;
     private final long maxVerdictBytes;
 
     /** A quarter of {@code maxBytes} is for the distinct verdicts. */
@@ -49,24 +49,26 @@ private final int maxLength;
     }
 
     /** Returns the row's match under the rules of {@code snapshot} and the other scorers that were used last. */
-DeltaIndex.@Nullable CountedMatch findMatchOfOtherScorers(RowKey key, Snapshot snapshot) {
-for (Snapshot other : recentScorers) {
-if (other.scorerDigest() != snapshot.scorerDigest()) {
-RowResult result = findResult(key, other);
-RowResult.VersionedMatch verdict = result == null ? null : result.verdict();
-return verdict != null && verdict.snapshot().hasRulesOf(snapshot) ? verdict.match() : null;
-}
-}
-return null;
-}
+    DeltaIndex.@Nullable CountedMatch findMatchOfOtherScorers(RowKey key, Snapshot snapshot) {
+        for (Snapshot other : recentScorers) {
+            if (other.scorerDigest() != snapshot.scorerDigest()) {
+                RowResult result = findResult(key, other);
+                RowResult.VersionedMatch verdict = result == null ? null : result.verdict();
+                return verdict != null && verdict.snapshot().hasRulesOf(snapshot) ? verdict.match() : null;
+            }
+        }
+        return null;
+    }
 
-/** Keeps {@code result}, whose scores are from the scorers of {@code snapshot}. */
+    /** Keeps {@code result}, whose scores are from the scorers of {@code snapshot}. */
     void putResult(RowKey key, Snapshot snapshot, RowResult result) {
         if (recentScorers.isEmpty() || recentScorers.getFirst().scorerDigest() != snapshot.scorerDigest()) {
-recentScorers.addFirst(snapshot);
-recentScorers.subList(Math.min(2, recentScorers.size()), recentScorers.size()).clear();
-}
-int scorerCount = result.scores().length;
+            recentScorers.addFirst(snapshot);
+            recentScorers
+                    .subList(Math.min(2, recentScorers.size()), recentScorers.size())
+                    .clear();
+        }
+        int scorerCount = result.scores().length;
         if (generations.isEmpty() || !generations.getFirst().hasCapacity(scorerCount)) {
             addGeneration(scorerCount);
         }

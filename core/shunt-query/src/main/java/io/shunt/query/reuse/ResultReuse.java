@@ -1,12 +1,12 @@
 package io.shunt.query.reuse;
 
-import io.shunt.query.execution.delta.DeltaCache;
 import io.shunt.api.RowKey;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.execution.delta.DeltaCache;
 import io.shunt.query.execution.delta.DeltaService;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -30,7 +30,7 @@ public final class ResultReuse {
     final SchedulerConfig config;
     final ResultCache cache;
     final DeltaService deltaService;
-final DeltaCache deltas;
+    final DeltaCache deltas;
     final Map<RowKey, RowClaim> claimByKey = new HashMap<>();
     final LongAdder scoreHitCount;
     final LongAdder takeoverCount;
@@ -55,7 +55,7 @@ final DeltaCache deltas;
         isEnabled = cacheBytes > 0;
         cache = new ResultCache(cacheBytes);
         this.deltaService = deltaService;
-deltas = new DeltaCache(loop, config, model, deltaService);
+        deltas = new DeltaCache(loop, config, model, deltaService);
         for (ReuseOutcome outcome : ReuseOutcome.values()) {
             rowCountByOutcome.put(
                     outcome, metrics.getCounter("reuse_rows_total{outcome=\"" + outcome.getLabel() + "\"}"));
@@ -68,10 +68,10 @@ deltas = new DeltaCache(loop, config, model, deltaService);
     }
 
     public DeltaCache getDeltaCache() {
-return deltas;
-}
+        return deltas;
+    }
 
-public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane) {
+    public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane) {
         return new ReuseSession<>(this, pipeline, lane);
     }
 

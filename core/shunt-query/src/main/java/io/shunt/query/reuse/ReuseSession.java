@@ -1,10 +1,11 @@
 package io.shunt.query.reuse;
 
-import io.shunt.query.execution.delta.DeltaCache;
 import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.RowKey;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.query.cost.Lane;
+import io.shunt.query.execution.delta.DeltaCache;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.query.reuse.RowClaim.SessionRow;
 import io.shunt.query.reuse.RowResult.VersionedMatch;
@@ -164,35 +165,42 @@ public final class ReuseSession<R> {
                 reuse.scoreHitCount.increment();
             }
             pipeline.skipScoring(row, result.scores(), result.listOnDemandScorers());
-return;
-}
-if (findEarlierMatch(row) != null) {
-pipeline.deferJoin(row);
-}
-if (pipeline.isParked(row)) {
-pipeline.resumeRow(row);
-}
-}
+            return;
+        }
+        if (findEarlierMatch(row) != null) {
+            pipeline.deferJoin(row);
+        }
+        if (pipeline.isParked(row)) {
+            pipeline.resumeRow(row);
+        }
+    }
 
-/** Returns the row's match from other scorers, unless its score ranges are unknown or it needs an {@code on_demand} score. */
-private DeltaIndex.@Nullable CountedMatch findEarlierMatch(R row) {
-DeltaIndex.CountedMatch match = reuse.cache.findMatchOfOtherScorers(pipeline.getKey(row), pipeline.getSnapshot());
-return match != null && match.scoreRanges() != null && match.demand().scorers().isEmpty() ? match : null;
-}
+    /** Returns the row's match from other scorers, unless its score ranges are unknown or it needs an {@code on_demand} score. */
+    private DeltaIndex.@Nullable CountedMatch findEarlierMatch(R row) {
+        DeltaIndex.CountedMatch match =
+                reuse.cache.findMatchOfOtherScorers(pipeline.getKey(row), pipeline.getSnapshot());
+        return match != null
+                        && match.scoreRanges() != null
+                        && match.demand().scorers().isEmpty()
+                ? match
+                : null;
+    }
 
-/** Finishes a row with its verdict from other scorers if that holds for its scores, and returns whether it does. */
-public boolean finishWithEarlierVerdict(R row) {
-Snapshot snapshot = pipeline.getSnapshot();
-int[] scores = pipeline.getScores(row);
-DeltaIndex.CountedMatch match = pipeline.isScored(row) ? findEarlierMatch(row) : null;
-if (match == null || !requireNonNull(match.scoreRanges()).contains(snapshot.onDemandScorers().maskScores(scores))) {
-return false;
-}
-publishVerdict(row, snapshot, match);
-recordOutcome(ReuseOutcome.REBASED);
-pipeline.finishRow(row, scores, match);
-return true;
-}
+    /** Finishes a row with its verdict from other scorers if that holds for its scores, and returns whether it does. */
+    public boolean finishWithEarlierVerdict(R row) {
+        Snapshot snapshot = pipeline.getSnapshot();
+        int[] scores = pipeline.getScores(row);
+        DeltaIndex.CountedMatch match = pipeline.isScored(row) ? findEarlierMatch(row) : null;
+        if (match == null
+                || !requireNonNull(match.scoreRanges())
+                        .contains(snapshot.onDemandScorers().maskScores(scores))) {
+            return false;
+        }
+        publishVerdict(row, snapshot, match);
+        recordOutcome(ReuseOutcome.REBASED);
+        pipeline.finishRow(row, scores, match);
+        return true;
+    }
 
     private void claimRow(RowKey key, R row) {
         if (mayOwnRows) {
@@ -291,21 +299,23 @@ return true;
     public void onRowJoined(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
         if (!reuse.isEnabled) {
             return;
-}
-publishVerdict(row, snapshot, match);
-if (lane == Lane.SWEEP) {
-recordOutcome(ReuseOutcome.JOINED);
-}
-}
+        }
+        publishVerdict(row, snapshot, match);
+        if (lane == Lane.SWEEP) {
+            recordOutcome(ReuseOutcome.JOINED);
+        }
+    }
 
-private void publishVerdict(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
-RowKey key = pipeline.getKey(row); RowResult result = RowResult.create(pipeline.getScores(row).clone(), snapshot, match);
+    private void publishVerdict(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
+        RowKey key = pipeline.getKey(row);
+        RowResult result = RowResult.create(pipeline.getScores(row).clone(), snapshot, match);
         reuse.cache.putResult(key, snapshot, result);
         RowClaim claim = reuse.claimByKey.get(key);
         if (claim != null
                 && (equals(claim.owner.session())
                         || claim.owner.session().pipeline.getSnapshot().equals(snapshot))) {
-            reuse.closeClaim(claim, result); }
+            reuse.closeClaim(claim, result);
+        }
     }
 
     /**

@@ -35,9 +35,9 @@ public interface ReusingPipeline<R> {
     void resumeRow(R row);
 
     /** Has a row that is not queued yet scored without a join, and then passed to {@link ReuseSession#finishWithEarlierVerdict}. */
-void deferJoin(R row);
+    void deferJoin(R row);
 
-/** Queues a new or parked row with those of {@code scores} that it lacks. They are valid for the {@code always} scorers and {@code onDemandScorers}. */
+    /** Queues a new or parked row with those of {@code scores} that it lacks. They are valid for the {@code always} scorers and {@code onDemandScorers}. */
     void skipScoring(R row, int[] scores, ScorerSet onDemandScorers);
 
     /** Finishes an unfinished row. {@code match} holds for {@code scores} under {@link #getSnapshot}. */

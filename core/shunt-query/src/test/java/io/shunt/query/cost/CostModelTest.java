@@ -33,15 +33,24 @@ class CostModelTest {
     }
 
     @ParameterizedTest
-@CsvSource({"SWEEP, 3, 400, 7.5", "SWEEP, 1, 400, 15", "SWEEP, 3, 640, 10", "SWEEP, 3, 5000, 15", "SCREEN, 3, 400, 15"})
-void shortSweepHasShorterBatchesOnSharedJoinWorkers(Lane lane, int shardCount, long timeoutMillis, double expectedMillis) {
-model.setWorkerShare(1.0 / shardCount);
+    @CsvSource({
+        "SWEEP, 3, 400, 7.5",
+        "SWEEP, 1, 400, 15",
+        "SWEEP, 3, 640, 10",
+        "SWEEP, 3, 5000, 15",
+        "SCREEN, 3, 400, 15"
+    })
+    void shortSweepHasShorterBatchesOnSharedJoinWorkers(
+            Lane lane, int shardCount, long timeoutMillis, double expectedMillis) {
+        model.setWorkerShare(1.0 / shardCount);
 
-assertThat(model.getMaxBatchNanos(model.getJoinPool(), lane, timeoutMillis * MILLISECOND)).isEqualTo((long) (expectedMillis * MILLISECOND));
-assertThat(model.getMaxBatchNanos(model.getIntakePool(), lane, timeoutMillis * MILLISECOND)).isEqualTo(CONFIG.maxBatchNanos);
-}
+        assertThat(model.getMaxBatchNanos(model.getJoinPool(), lane, timeoutMillis * MILLISECOND))
+                .isEqualTo((long) (expectedMillis * MILLISECOND));
+        assertThat(model.getMaxBatchNanos(model.getIntakePool(), lane, timeoutMillis * MILLISECOND))
+                .isEqualTo(CONFIG.maxBatchNanos);
+    }
 
-@Test
+    @Test
     void batchesGrowWithWorkAndUtilizationUpToTheLimit() {
         double idleNanos = computeBatchNanos(4);
         assertThat(computeBatchNanos(16)).isGreaterThan(idleNanos);

@@ -1,20 +1,18 @@
 package io.shunt.query.execution.delta;
 
-import io.shunt.protocol.runtime.Cancellable;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
-
 import io.shunt.query.plan.Snapshot;
-import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +31,8 @@ public final class DeltaCache {
     /** A load ends after this time, and a failed one is not repeated for as long. */
     private static final long LOAD_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-    private final DeltaService service; private final EventLoop loop;
+    private final DeltaService service;
+    private final EventLoop loop;
     private final SchedulerConfig config;
     private final CostModel model;
 
@@ -49,13 +48,15 @@ public final class DeltaCache {
     }
 
     /** The delta from one snapshot to a newer one with the same scorers and matcher. It rebases in both directions. */
-    public static final class Entry { private final Snapshot older; private final Snapshot newer;
+    public static final class Entry {
+        private final Snapshot older;
+        private final Snapshot newer;
 
         private final List<Runnable> waiters = new ArrayList<>();
         private State state = State.LOADING;
         private DeltaService.@Nullable Delta delta;
         private double catalogShare;
-private long retryNanos = Long.MAX_VALUE;
+        private long retryNanos = Long.MAX_VALUE;
 
         private Entry(Snapshot older, Snapshot newer) {
             this.older = older;
@@ -63,7 +64,7 @@ private long retryNanos = Long.MAX_VALUE;
         }
 
         /** Runs {@code waiter} once the load has ended, which may be within this call. */
-public void runWhenLoaded(Runnable waiter) {
+        public void runWhenLoaded(Runnable waiter) {
             if (state == State.LOADING) {
                 waiters.add(waiter);
             } else {
@@ -72,16 +73,18 @@ public void runWhenLoaded(Runnable waiter) {
         }
 
         /** Returns null unless the delta is loaded and is worth using. */
-public DeltaService.@Nullable Delta findDelta() {
-return delta;
-}
+        public DeltaService.@Nullable Delta findDelta() {
+            return delta;
+        }
 
         public double getCatalogShare() {
-return catalogShare;
-}
+            return catalogShare;
+        }
 
-private long getHeapBytes() {
-            return delta == null ? 0 : delta.index().getHeapBytes() + delta.encoding().size();
+        private long getHeapBytes() {
+            return delta == null
+                    ? 0
+                    : delta.index().getHeapBytes() + delta.encoding().size();
         }
     }
 
@@ -95,7 +98,9 @@ private long getHeapBytes() {
     /** Returns the loaded or loading delta between two snapshots with the same scorers, or null if rows must be joined again. */
     public @Nullable Entry findOrLoadDelta(Snapshot cached, Snapshot target) {
         // A new matcher changes verdicts although no rule has changed.
-        if (cached.matchingVersion() != target.matchingVersion() || cached.ruleVersion() == target.ruleVersion() || isTooLarge(cached.ruleVersion(), target.ruleVersion())) {
+        if (cached.matchingVersion() != target.matchingVersion()
+                || cached.ruleVersion() == target.ruleVersion()
+                || isTooLarge(cached.ruleVersion(), target.ruleVersion())) {
             return null;
         }
         Snapshot older = cached.ruleVersion() < target.ruleVersion() ? cached : target;
@@ -103,7 +108,7 @@ private long getHeapBytes() {
         int loadingCount = 0;
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
-            
+
             if (entry.older.equals(older) && entry.newer.equals(newer) && loop.nanoTime() < entry.retryNanos) {
                 return entry.state == State.FAILED ? null : entry;
             }
@@ -113,34 +118,34 @@ private long getHeapBytes() {
     }
 
     /** Returns whether a delta within this range of versions has proved too large to be kept here. */
-boolean isTooLarge(long version, long otherVersion) {
-for (int index = 0; index < entries.size(); index++) {
-Entry entry = entries.get(index);
-if (entry.state == State.TOO_LARGE
-&& Math.min(version, otherVersion) <= entry.older.ruleVersion()
-&& entry.newer.ruleVersion() <= Math.max(version, otherVersion)) {
-return true;
-}
-}
-return false;
-}
+    boolean isTooLarge(long version, long otherVersion) {
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            if (entry.state == State.TOO_LARGE
+                    && Math.min(version, otherVersion) <= entry.older.ruleVersion()
+                    && entry.newer.ruleVersion() <= Math.max(version, otherVersion)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Passes the result of {@link Entry#findDelta} to {@code callback} after the load or after {@code timeoutNanos}, and never within this call. */
-void awaitDelta(@Nullable Entry entry, long timeoutNanos, Consumer<DeltaService.@Nullable Delta> callback) {
-if (entry == null) {
-loop.execute(() -> callback.accept(null));
-return;
-}
-var result = new CompletableFuture<Entry>();
-Cancellable timeout = loop.schedule(timeoutNanos, () -> result.complete(entry));
-entry.runWhenLoaded(() -> result.complete(entry));
-var _ = result.thenRun(() -> {
-timeout.cancel();
-loop.execute(() -> callback.accept(entry.findDelta()));
-});
-}
+    /** Passes the result of {@link Entry#findDelta} to {@code callback} after the load or after {@code timeoutNanos}, and never within this call. */
+    void awaitDelta(@Nullable Entry entry, long timeoutNanos, Consumer<DeltaService.@Nullable Delta> callback) {
+        if (entry == null) {
+            loop.execute(() -> callback.accept(null));
+            return;
+        }
+        var result = new CompletableFuture<Entry>();
+        Cancellable timeout = loop.schedule(timeoutNanos, () -> result.complete(entry));
+        entry.runWhenLoaded(() -> result.complete(entry));
+        var _ = result.thenRun(() -> {
+            timeout.cancel();
+            loop.execute(() -> callback.accept(entry.findDelta()));
+        });
+    }
 
-private Entry startLoad(Snapshot older, Snapshot newer) {
+    private Entry startLoad(Snapshot older, Snapshot newer) {
         var entry = new Entry(older, newer);
         entries.addFirst(entry);
         service.loadSmallDelta(

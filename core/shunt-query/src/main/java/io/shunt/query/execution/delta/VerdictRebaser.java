@@ -1,13 +1,14 @@
 package io.shunt.query.execution.delta;
 
-import io.shunt.query.execution.pipeline.VersionSwitch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
+import io.shunt.query.execution.pipeline.VersionSwitch;
 import io.shunt.query.execution.result.PackedRuleIds;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
@@ -28,9 +29,9 @@ public final class VerdictRebaser {
     private static final int MAX_DELTA_BYTES = 1 << 20;
 
     /** Rows that workers join again within this time are not worth a delta that is too large to be shared. */
-private static final long MIN_OWN_DELTA_REJOIN_NANOS = MILLISECONDS.toNanos(250);
+    private static final long MIN_OWN_DELTA_REJOIN_NANOS = MILLISECONDS.toNanos(250);
 
-private static final int MAX_COHORT_ROW_COUNT = 4_096;
+    private static final int MAX_COHORT_ROW_COUNT = 4_096;
 
     /** In a cohort, stands for a row that is joined again, and then enters another. */
     private static final int RELEASED_INDEX = -1;
@@ -40,7 +41,7 @@ private static final int MAX_COHORT_ROW_COUNT = 4_096;
 
     private final RowPipeline pipeline;
     private final DeltaService deltas;
-private final DeltaCache deltaCache;
+    private final DeltaCache deltaCache;
     private final List<Cohort> cohorts = new ArrayList<>(1);
 
     /** The cohort that may grow, because no pass has taken it. */
@@ -55,11 +56,13 @@ private final DeltaCache deltaCache;
         int rowCount;
         Snapshot snapshot;
 
-Cohort(Snapshot snapshot) { this.snapshot = snapshot; }
+        Cohort(Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
 
-long getVersion() {
-return snapshot.ruleVersion();
-}
+        long getVersion() {
+            return snapshot.ruleVersion();
+        }
 
         void addRow(Row row) {
             if (rowCount == rowIndexes.length) {
@@ -73,14 +76,14 @@ return snapshot.ruleVersion();
     private record Change(Row row, DeltaIndex.@Nullable CountedMatch match, Cohort cohort, int position) {}
 
     public VerdictRebaser(RowPipeline pipeline, DeltaService deltas, DeltaCache deltaCache) {
-this.deltaCache = deltaCache;
+        this.deltaCache = deltaCache;
         this.pipeline = pipeline;
         this.deltas = deltas;
     }
 
     /** Adds a row that was joined under {@code snapshot}, which a rebase may have replaced meanwhile. */
     public void addRow(Row row, Snapshot snapshot) {
-long version = snapshot.ruleVersion();
+        long version = snapshot.ruleVersion();
         Cohort cohort = openCohort;
         if (cohort == null || cohort.getVersion() != version || cohort.rowCount == MAX_COHORT_ROW_COUNT) {
             cohort = new Cohort(snapshot);
@@ -152,36 +155,38 @@ long version = snapshot.ruleVersion();
         }
 
         /** All running sweeps need the same delta at the same time, so they share it. */
-void start() {
-Snapshot origin = staleCohorts.getFirst().snapshot;
-boolean hasOneOrigin = staleCohorts.stream().allMatch(cohort -> cohort.getVersion() == origin.ruleVersion());
-deltaCache.awaitDelta(
-hasOneOrigin ? deltaCache.findOrLoadDelta(origin, target) : null,
-getDeltaTimeoutNanos(),
-delta -> runStep(() -> {
-if (delta != null) {
-onDelta(delta);
-} else if (prefersRejoin(origin)) {
-pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime());
-} else {
-loadOwnDelta();
-}
-}));
-}
+        void start() {
+            Snapshot origin = staleCohorts.getFirst().snapshot;
+            boolean hasOneOrigin =
+                    staleCohorts.stream().allMatch(cohort -> cohort.getVersion() == origin.ruleVersion());
+            deltaCache.awaitDelta(
+                    hasOneOrigin ? deltaCache.findOrLoadDelta(origin, target) : null,
+                    getDeltaTimeoutNanos(),
+                    delta -> runStep(() -> {
+                        if (delta != null) {
+                            onDelta(delta);
+                        } else if (prefersRejoin(origin)) {
+                            pipeline.getVersionSwitch().rejoinRows(deltas.nanoTime());
+                        } else {
+                            loadOwnDelta();
+                        }
+                    }));
+        }
 
-private boolean prefersRejoin(Snapshot origin) {
-VersionSwitch versionSwitch = pipeline.getVersionSwitch();
-return deltaCache.isTooLarge(origin.ruleVersion(), target.ruleVersion())
-? versionSwitch.predictRejoinNanos() < MIN_OWN_DELTA_REJOIN_NANOS
-: versionSwitch.isRejoinBrief();
-}
+        private boolean prefersRejoin(Snapshot origin) {
+            VersionSwitch versionSwitch = pipeline.getVersionSwitch();
+            return deltaCache.isTooLarge(origin.ruleVersion(), target.ruleVersion())
+                    ? versionSwitch.predictRejoinNanos() < MIN_OWN_DELTA_REJOIN_NANOS
+                    : versionSwitch.isRejoinBrief();
+        }
 
-/** A silent catalog must leave time to join again. */
-private long getDeltaTimeoutNanos() {
-return (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 6;
-}
+        /** A silent catalog must leave time to join again. */
+        private long getDeltaTimeoutNanos() {
+            return (pipeline.getDeadlineNanos() - deltas.nanoTime()) / 6;
+        }
 
-private void loadOwnDelta() { deltas.loadDelta(
+        private void loadOwnDelta() {
+            deltas.loadDelta(
                     pipeline,
                     staleCohorts.stream()
                             .mapToLong(cohort -> cohort.getVersion())
@@ -254,7 +259,8 @@ private void loadOwnDelta() { deltas.loadDelta(
                     ScanFields scan = parser.locateFields(row.payload);
                     costFactorSum += scan.getCostFactor();
                     DeltaIndex.CountedMatch previous = row.getCountedMatch();
-                    DeltaIndex.CountedMatch match = rebaseMatch(delta.index(), row, previous, scan, cohort.getVersion());
+                    DeltaIndex.CountedMatch match =
+                            rebaseMatch(delta.index(), row, previous, scan, cohort.getVersion());
                     if (!previous.equals(match)) {
                         changes.add(new Change(
                                 row, match == null ? null : PackedRuleIds.packIfLarge(match), cohort, position - 1));

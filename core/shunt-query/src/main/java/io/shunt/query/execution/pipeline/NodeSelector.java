@@ -58,7 +58,7 @@ public final class NodeSelector {
                 ? model.getScoreWaitNanos()
                 : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
         long maxBatchNanos = model.getMaxBatchNanos(pool, pipeline.getLane(), pipeline.getTimeoutNanos());
-List<NodeModel> nodes = pool.getNodes();
+        List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;
         double bestRank = Double.POSITIVE_INFINITY;

@@ -67,11 +67,11 @@ final class PipelineReuse implements ReusingPipeline<Row> {
     }
 
     @Override
-public void deferJoin(Row row) {
-row.defersJoin = true;
-}
+    public void deferJoin(Row row) {
+        row.defersJoin = true;
+    }
 
-@Override
+    @Override
     public void skipScoring(Row row, int[] scores, ScorerSet onDemandScorers) {
         // A replaced attempt may still deliver a verdict for the scores that the row has.
         copyScores(

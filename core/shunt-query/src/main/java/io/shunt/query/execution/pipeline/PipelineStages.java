@@ -28,12 +28,13 @@ final class PipelineStages {
 
     StageExecution getOrCreateStage(Row row) {
         ScorerSet pendingScorers = listPendingScorers(row);
-boolean defersJoin = row.defersJoin && !pendingScorers.isEmpty();
+        boolean defersJoin = row.defersJoin && !pendingScorers.isEmpty();
         for (int index = 0; index < stages.size(); index++) {
             StageExecution stage = stages.get(index);
             if (stage.knownScorers.equals(row.knownScorers)
                     && Objects.equals(stage.visibleScorers, row.visibleScorers)
-                    && stage.pendingScorers.equals(pendingScorers) && stage.defersJoin == defersJoin) {
+                    && stage.pendingScorers.equals(pendingScorers)
+                    && stage.defersJoin == defersJoin) {
                 return stage;
             }
         }
@@ -43,7 +44,8 @@ boolean defersJoin = row.defersJoin && !pendingScorers.isEmpty();
                 row.knownScorers,
                 pendingScorers,
                 row.visibleScorers,
-                defersJoin, scheduler.getQueue(pendingScorers),
+                defersJoin,
+                scheduler.getQueue(pendingScorers),
                 scheduler.getCostModel()));
         return stages.getLast();
     }

@@ -1,6 +1,5 @@
 package io.shunt.query.execution.pipeline;
 
-import io.shunt.query.plan.Snapshot;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.ScorerDemand;
@@ -10,6 +9,7 @@ import io.shunt.query.cost.CostModel;
 import io.shunt.query.execution.delta.VerdictRebaser;
 import io.shunt.query.execution.result.MatchPool;
 import io.shunt.query.execution.task.RowResults;
+import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 
 /** Commits the scores and verdicts that tasks return to the rows of one {@link RowPipeline}, and records what they cost. */
@@ -78,7 +78,9 @@ public final class ResultCommitter {
             commitVerdict(
                     attempt,
                     row,
-                    matches.decodeMatch(results.findMatch(rowIndex)).withDemand(demand).withScoreRanges(results.findScoreRanges(rowIndex)));
+                    matches.decodeMatch(results.findMatch(rowIndex))
+                            .withDemand(demand)
+                            .withScoreRanges(results.findScoreRanges(rowIndex)));
         } else if (isJoined && row.state != Row.State.PARKED && (hasNewDemand || row.isOwnedBy(attempt))) {
             // The join has shown that the row needs another score.
             ledger.addKnownScorers(row, scorers);
@@ -89,14 +91,14 @@ public final class ResultCommitter {
             lastScoredNanos = nowNanos;
             if (!attempt.task.getFragment().hasJoin()) {
                 attempt.history.commitRow(row);
-}
-if (row.defersJoin && pipeline.getReuse().finishWithEarlierVerdict(row)) {
-scheduler.getAdmission().recordFinishedRow();
-}
-}
-}
+            }
+            if (row.defersJoin && pipeline.getReuse().finishWithEarlierVerdict(row)) {
+                scheduler.getAdmission().recordFinishedRow();
+            }
+        }
+    }
 
-private boolean isCurrent(Attempt attempt) {
+    private boolean isCurrent(Attempt attempt) {
         return attempt.snapshot.equals(pipeline.getPlan().getSnapshot());
     }
 

@@ -56,8 +56,8 @@ public final class Row {
     /** The scorers that have failed on the row, or may. They run on it again only if it needs them. */
     ScorerSet failedScorers = ScorerSet.NONE;
     /** Other scorers have left a verdict that may hold for the row's scores, so its scoring is not fused with a join. */
-boolean defersJoin;
-/** Where a queued row waits. */
+    boolean defersJoin;
+    /** Where a queued row waits. */
     @Nullable
     StageExecution stage;
 

@@ -23,8 +23,8 @@ import io.shunt.query.replan.Reoptimizer;
  */
 public final class RowScheduler {
     private static final double MAX_LAST_BATCH_RATIO = 1.5;
-/** Join workers that are less busy score the rows for which no intake node is free. */
-private static final double MAX_LENDING_UTILIZATION = 0.6;
+    /** Join workers that are less busy score the rows for which no intake node is free. */
+    private static final double MAX_LENDING_UTILIZATION = 0.6;
 
     private final Lane lane;
     private final SchedulerConfig config;
@@ -156,7 +156,9 @@ private static final double MAX_LENDING_UTILIZATION = 0.6;
         if (outcome == Outcome.SENT
                 || outcome == Outcome.BATCH_NOT_FULL
                 || (outcome == Outcome.NO_FREE_NODE
-                        && (prefersIntake ? isStillRunning(head) || isJoinPoolScarcer() : !model.exceedsExchangeCost(head.pendingScorers)))) {
+                        && (prefersIntake
+                                ? isStillRunning(head) || isJoinPoolScarcer()
+                                : !model.exceedsExchangeCost(head.pendingScorers)))) {
             return outcome;
         }
         Outcome otherOutcome = dispatchToPool(
@@ -165,11 +167,14 @@ private static final double MAX_LENDING_UTILIZATION = 0.6;
     }
 
     /** A sweep's rows then wait for an intake node, because scoring on a join worker would displace joins. */
-private boolean isJoinPoolScarcer() {
-return lane == Lane.SWEEP && model.getJoinPool().getUtilization() > Math.max(MAX_LENDING_UTILIZATION, model.getIntakePool().getUtilization());
-}
+    private boolean isJoinPoolScarcer() {
+        return lane == Lane.SWEEP
+                && model.getJoinPool().getUtilization()
+                        > Math.max(
+                                MAX_LENDING_UTILIZATION, model.getIntakePool().getUtilization());
+    }
 
-/** Such rows wait for an intake node. A duplicate of scoring is not worth a join worker, whose work no other can do. */
+    /** Such rows wait for an intake node. A duplicate of scoring is not worth a join worker, whose work no other can do. */
     private static boolean isStillRunning(StageExecution head) {
         Attempt replacedAttempt = head.getRows().getFirst().attempt;
         return replacedAttempt != null
@@ -219,7 +224,8 @@ return lane == Lane.SWEEP && model.getJoinPool().getUtilization() > Math.max(MAX
         ScorerSet scorers = head.pendingScorers.isEmpty()
                 ? ScorerSet.NONE
                 : head.pendingScorers.intersect(getPlannedFragment(head).scorers());
-        boolean joins = scorers.size() == head.pendingScorers.size() && !head.defersJoin && pool.equals(model.getJoinPool());
+        boolean joins =
+                scorers.size() == head.pendingScorers.size() && !head.defersJoin && pool.equals(model.getJoinPool());
         return head.pipeline.getPlan().createFragment(scorers, joins);
     }
 

@@ -20,9 +20,9 @@ final class StageExecution {
     final @Nullable ScorerSet visibleScorers;
 
     /** See {@link Row#defersJoin}. */
-final boolean defersJoin;
+    final boolean defersJoin;
 
-private final RowQueue queue;
+    private final RowQueue queue;
     private final CostModel model;
     private final Deque<Row> rows = new ArrayDeque<>(2);
     private long waitingSinceNanos;
@@ -34,7 +34,8 @@ private final RowQueue queue;
             ScorerSet knownScorers,
             ScorerSet pendingScorers,
             @Nullable ScorerSet visibleScorers,
-            boolean defersJoin, RowQueue queue,
+            boolean defersJoin,
+            RowQueue queue,
             CostModel model) {
         this.pipeline = pipeline;
         this.index = index;
@@ -42,7 +43,7 @@ private final RowQueue queue;
         this.pendingScorers = pendingScorers;
         this.visibleScorers = visibleScorers;
         this.defersJoin = defersJoin;
-this.queue = queue;
+        this.queue = queue;
         this.model = model;
     }
 
@@ -126,7 +127,8 @@ this.queue = queue;
     /** Returns whether the rows of both stages can be in one task. */
     boolean canShareTaskWith(StageExecution other) {
         return knownScorers.equals(other.knownScorers)
-                && pendingScorers.equals(other.pendingScorers) && defersJoin == other.defersJoin
+                && pendingScorers.equals(other.pendingScorers)
+                && defersJoin == other.defersJoin
                 && Objects.equals(visibleScorers, other.visibleScorers)
                 && pipeline.getPlan()
                         .getSnapshot()

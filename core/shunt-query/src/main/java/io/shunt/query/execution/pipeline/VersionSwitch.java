@@ -1,7 +1,7 @@
 package io.shunt.query.execution.pipeline;
 
-import io.shunt.query.cost.Lane;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.query.cost.Lane;
 import io.shunt.query.plan.Plan;
 
 /** Moves a {@link RowPipeline} to a newer rule version, by joining its rows again or with the {@link VerdictRebaser}, whichever is cheaper. */
@@ -23,8 +23,8 @@ public final class VersionSwitch {
         pipeline.getAdaptivePlan().rebase(newPlan, nowNanos);
         discardDemands(nowNanos);
         // Sweeps share their delta, and together they would double the load.
-// Late passes could change the rows of a screen that a shared pipeline has already answered.
-if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && isRejoinBrief())) {
+        // Late passes could change the rows of a screen that a shared pipeline has already answered.
+        if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && isRejoinBrief())) {
             rejoinRows(nowNanos);
         } else {
             pipeline.getRebaser().startPass();
@@ -43,11 +43,11 @@ if (pipeline.isShared() || (pipeline.getLane() == Lane.SCREEN && isRejoinBrief()
     }
 
     /** Returns whether joining again takes less than fetching and compiling a delta, which is about as long as two batches. */
-public boolean isRejoinBrief() {
-return predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos;
-}
+    public boolean isRejoinBrief() {
+        return predictRejoinNanos() < 2 * scheduler.getConfig().maxBatchNanos;
+    }
 
-/** Predicts the time in which the workers join all finished rows again. */
+    /** Predicts the time in which the workers join all finished rows again. */
     public double predictRejoinNanos() {
         double rowCount = ledger.getRows().size() - ledger.getUnfinishedCount();
         return scheduler.getAdmission().predictDrainNanos(rowCount)

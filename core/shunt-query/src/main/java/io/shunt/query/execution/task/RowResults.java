@@ -1,12 +1,12 @@
 package io.shunt.query.execution.task;
 
-import io.shunt.protocol.codec.MatchCodec;
-import io.shunt.protocol.ScoreRanges;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.cost.Estimates;
@@ -110,17 +110,17 @@ public final class RowResults {
     /** Returns a joined row's encoded {@link TaskOutput.Match}, or null if it is clear. */
     public @Nullable ByteString findMatch(int rowIndex) {
         TaskOutput.RowMatch match = matchByIndex[rowIndex];
-return match == null || match.getMatch().isEmpty() ? null : match.getMatch();
-}
+        return match == null || match.getMatch().isEmpty() ? null : match.getMatch();
+    }
 
-/** Returns those of a joined row, or null if the worker reports none. */
-public @Nullable ScoreRanges findScoreRanges(int rowIndex) {
-if (!output.getHasScoreRanges()) {
-return null;
-}
-TaskOutput.RowMatch match = matchByIndex[rowIndex];
-return match == null ? ScoreRanges.UNBOUNDED : MatchCodec.decodeScoreRanges(match.getScoreRangesList());
-}
+    /** Returns those of a joined row, or null if the worker reports none. */
+    public @Nullable ScoreRanges findScoreRanges(int rowIndex) {
+        if (!output.getHasScoreRanges()) {
+            return null;
+        }
+        TaskOutput.RowMatch match = matchByIndex[rowIndex];
+        return match == null ? ScoreRanges.UNBOUNDED : MatchCodec.decodeScoreRanges(match.getScoreRangesList());
+    }
 
     public long getScoreCpuNanos(int rowIndex) {
         long cpuNanos = 0;
