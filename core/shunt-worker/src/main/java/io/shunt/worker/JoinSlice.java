@@ -14,7 +14,6 @@ import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.TaskOutput;
-import java.util.function.Consumer;
 
 /** A few milliseconds of one task's join. It is the unit of preemption. */
 final class JoinSlice implements Runnable {
@@ -34,7 +33,6 @@ final class JoinSlice implements Runnable {
     /** Those of the last row. */
     private ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
 
-    private final Consumer<ScoreRanges> onScoreRanges = ranges -> scoreRanges = ranges;
     private long cpuNanos;
     private double workNanos;
 
@@ -106,7 +104,7 @@ final class JoinSlice implements Runnable {
                         scan,
                         task.onDemandScorers.minus(visibleScorers).maskScores(scores),
                         task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT,
-                        onScoreRanges)
+                        ranges -> scoreRanges = ranges)
                 : RuleMatcher.Match.CLEAR;
         if (match == null) {
             task.hasLargeRow = true;
