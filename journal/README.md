@@ -80,6 +80,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Tests of scheduler mechanisms](decisions/scheduler-tests.md)
 - [The scheduler: what caused misses, and what each mechanism gains](decisions/scheduler.md)
 - [Identifying scorers](decisions/scorer-digest.md)
+- [Scorer rollout without restarts](decisions/scorer-rollout.md)
 - [Isolating scorers](decisions/scorer-isolation.md)
 - [One scan ended every worker (K22)](decisions/scorer-processes.md)
 - [Sealed scorer files, and processes for each scorer (K71)](decisions/sealed-scorer-files.md)

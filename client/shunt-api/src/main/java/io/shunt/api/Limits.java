@@ -42,6 +42,15 @@ public final class Limits {
     private static final int MAX_UNCONFIRMED_OMISSION_COUNT = 100;
     private static final int MIN_MASS_OMISSION_COUNT = 10;
 
+    /** The size of a scorer package, and that of its unpacked files together. */
+    public static final int MAX_SCORER_PACKAGE_BYTES = 1 << 30;
+
+    /** The files and directories in a scorer package. */
+    public static final int MAX_SCORER_PACKAGE_FILE_COUNT = 10_000;
+
+    /** The published versions of the scorers. Every worker keeps each of them loaded. */
+    public static final int MAX_PUBLISHED_SCORER_VERSION_COUNT = 4;
+
     private Limits() {}
 
     /** Returns whether deleting {@code deletedCount} of {@code ruleCount} rules needs confirmation. */

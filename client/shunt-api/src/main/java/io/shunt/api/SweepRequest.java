@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param includeAll whether the result lists clear rows too
  * @param includeScans whether each listed row carries its scan
  * @param matchDetails whether each flagged row has its {@link ResultRow#matches}
+ * @param scorerDigest a {@linkplain ScorerVersionStatus version} to score with, or null for the active one. The verdicts of an inactive
+ *     one are not recorded
  */
 public record SweepRequest(
         Instant from,
@@ -24,7 +26,23 @@ public record SweepRequest(
         boolean explain,
         boolean includeScans,
         OnScoreError onScoreError,
-        boolean matchDetails) {
+        boolean matchDetails,
+        @Nullable String scorerDigest) {
+    /** Creates a request for the active scorers. */
+    public SweepRequest(
+            Instant from,
+            Instant to,
+            @Nullable List<String> stations,
+            @Nullable Conditions where,
+            boolean includeAll,
+            Duration deadline,
+            boolean explain,
+            boolean includeScans,
+            OnScoreError onScoreError,
+            boolean matchDetails) {
+        this(from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, matchDetails, null);
+    }
+
     /** Creates a request without match details. */
     public SweepRequest(
             Instant from,
@@ -65,6 +83,32 @@ public record SweepRequest(
     /** Returns this request with {@code matchDetails}. */
     public SweepRequest withMatchDetails() {
         return new SweepRequest(
-                from, to, stations, where, includeAll, deadline, explain, includeScans, onScoreError, true);
+                from,
+                to,
+                stations,
+                where,
+                includeAll,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                true,
+                scorerDigest);
+    }
+
+    /** Returns this request with {@code scorerDigest}. */
+    public SweepRequest withScorerDigest(@Nullable String digest) {
+        return new SweepRequest(
+                from,
+                to,
+                stations,
+                where,
+                includeAll,
+                deadline,
+                explain,
+                includeScans,
+                onScoreError,
+                matchDetails,
+                digest);
     }
 }

@@ -49,6 +49,11 @@ public final class ClusterAdmin {
         return CallFutures.mapResult(requestStatus(timeout), response -> decodeStatus(response.getStatus()));
     }
 
+    /** Returns the calls that publish, activate and remove versions of the scorers. */
+    public ScorerAdmin getScorers() {
+        return new ScorerAdmin(engine, this);
+    }
+
     /** Reads the value of every setting, by keys such as {@code retention_s}. */
     public CompletableFuture<Map<String, String>> getSettings(Duration timeout) {
         return CallFutures.mapResult(
@@ -196,7 +201,7 @@ public final class ClusterAdmin {
         return CallFutures.mapResult(wire.submitCatalogCall(request, deadline), _ -> version);
     }
 
-    private CompletableFuture<AdminResponse> requestStatus(Duration timeout) {
+    CompletableFuture<AdminResponse> requestStatus(Duration timeout) {
         return wire.callAdmin(
                 AdminRequest.newBuilder()
                         .setStatus(StatusRequest.getDefaultInstance())

@@ -12,6 +12,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
@@ -61,6 +62,9 @@ final class Requests {
             // Like a large where, this list would make the coordinator close the connection that other calls share.
             requireAtMost("station_count", request.stations().size(), Limits.MAX_SCANS_PER_REQUEST);
             sweep.addAllStations(request.stations());
+        }
+        if (request.scorerDigest() != null) {
+            sweep.setScorerDigest(KeptScorerVersions.parseDigest(request.scorerDigest()));
         }
         if (request.where() != null) {
             sweep.setWhere(RuleCodec.encode(request.where()));

@@ -7,6 +7,8 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.PackageChunk;
+import io.shunt.protocol.wire.PackageStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,6 +68,27 @@ public final class WireClient {
     public CompletableFuture<ClusterState> discover(Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         return engine.submit(context -> ReadCall.createForDiscovery(context, deadline));
+    }
+
+    /**
+     * Uploads {@code part}, whose data may have any size, and publishes its package once that is whole. The status has the
+     * published version, or else the offset of the next part.
+     */
+    public CompletableFuture<PackageStatus> uploadScorerPart(PackageChunk part, Duration timeout) {
+        long startOffset = part.getOffset();
+        return new ScorerUpload(
+                        this,
+                        part.getSha256(),
+                        part.getByteCount(),
+                        startOffset,
+                        startOffset + part.getData().size(),
+                        (offset, length) -> part.getData()
+                                .substring((int) (offset - startOffset), (int) (offset - startOffset) + length))
+                .start(timeout);
+    }
+
+    long nanoTime() {
+        return engine.nanoTime();
     }
 
     CompletableFuture<CatalogResponse> submitCatalogCall(CatalogRequest request, Deadline deadline) {

@@ -132,6 +132,8 @@ final class RequestEvaluator {
                         ACCEPT_LOSS,
                         CHANGE_SETTINGS,
                         FINALIZE_UPGRADE,
+                        PUBLISH_SCORERS,
+                        REMOVE_SCORERS,
                         ACTIVATE_SCORERS -> changeTopology(state, request);
                 case GET_ACTIVE_VERSION, KIND_NOT_SET ->
                     throw ShuntException.invalidArgument("unknown catalog request kind");

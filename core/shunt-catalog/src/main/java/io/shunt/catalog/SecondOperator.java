@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.OperatorRequest;
@@ -38,7 +39,13 @@ final class SecondOperator {
                         && Boolean.parseBoolean(setting.formatValue(current))
                         && !Boolean.parseBoolean(setting.formatValue(next)))
                 .map(setting -> "set " + setting.getKey() + "=false");
-        String description = Stream.concat(tokens, settings).collect(Collectors.joining("; "));
+        // A scorer is code that can read a worker's secrets.
+        Stream<String> scorers = KeptScorerVersions.listVersions(next).stream()
+                .filter(version -> KeptScorerVersions.findVersion(current, version.getDigest())
+                        .isEmpty())
+                .map(version -> "load scorer_digest=" + KeptScorerVersions.formatDigest(version.getDigest()));
+        String description =
+                Stream.concat(Stream.concat(tokens, settings), scorers).collect(Collectors.joining("; "));
         return description.isEmpty() ? null : description;
     }
 

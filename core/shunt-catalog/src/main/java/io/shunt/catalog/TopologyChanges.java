@@ -9,7 +9,6 @@ import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
-import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
@@ -20,7 +19,6 @@ import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +33,6 @@ public final class TopologyChanges {
 
     private static final int MAX_MEMBER_COUNT = 4_096;
     private static final int MAX_TOKEN_COUNT = 1_000;
-    private static final int MAX_SCORER_COUNT = 1_000;
     private static final int MAX_MEMBER_BYTES = 1_024;
     private static final int TOKEN_HASH_BYTES = 32;
     private static final int MAX_PORT = 65_535;
@@ -66,7 +63,9 @@ public final class TopologyChanges {
                 PlacementChanges.setStationClosed(changes.topology, request.getSetStationClosed());
             case START_REBALANCE -> changes.topology.setRebalancing(true);
             case CREATE_TOKEN, CREATE_EXPIRING_TOKEN -> changes.createToken(CatalogCodec.getCreatedToken(request));
-            case ACTIVATE_SCORERS -> changes.activateScorers(request.getActivateScorers());
+            case ACTIVATE_SCORERS -> ScorerChanges.activateVersion(changes.topology, request.getActivateScorers());
+            case PUBLISH_SCORERS -> ScorerChanges.publishVersion(changes.topology, request.getPublishScorers());
+            case REMOVE_SCORERS -> ScorerChanges.removeVersion(changes.topology, request.getRemoveScorers());
             case CHANGE_SETTINGS -> SettingChanges.applyChange(changes.topology, request.getChangeSettings());
             case FINALIZE_UPGRADE -> changes.raiseClusterVersion(request.getFinalizeUpgrade());
             case ACCEPT_LOSS -> changes.acceptLoss();
@@ -97,7 +96,7 @@ public final class TopologyChanges {
             case START_REBALANCE -> List.of();
             case CREATE_TOKEN, CREATE_EXPIRING_TOKEN ->
                 List.of("token " + CatalogCodec.getCreatedToken(request).getName());
-            case ACTIVATE_SCORERS -> List.of(SCORERS_SUBJECT);
+            case ACTIVATE_SCORERS, PUBLISH_SCORERS, REMOVE_SCORERS -> List.of(SCORERS_SUBJECT);
             case CHANGE_SETTINGS ->
                 request.getChangeSettings().getValuesList().stream()
                         .map(value -> "setting " + value.getKey())
@@ -261,30 +260,6 @@ public final class TopologyChanges {
                 : member;
     }
 
-    private void activateScorers(ActivateScorers request) {
-        List<String> activeNames = List.copyOf(topology.getScorerNamesList());
-        List<String> names = request.getNamesList();
-        check(names.size() <= MAX_SCORER_COUNT, "scorer_count=%d, expected at most %d", names.size(), MAX_SCORER_COUNT);
-        names.forEach(name -> checkName("scorer", name, Topology.NAME_PATTERN));
-        check(Set.copyOf(names).size() == names.size(), "scorers=%s repeats a name", names);
-        check(
-                Collections.indexOfSubList(names, activeNames) == 0
-                        || Collections.indexOfSubList(activeNames, names) == 0,
-                "scorers=%s may differ from the active %s only by names that are added or removed at the end",
-                names,
-                activeNames);
-        check(
-                names.containsAll(request.getOnDemandNamesList()),
-                "on_demand_names=%s, expected some of scorers=%s",
-                request.getOnDemandNamesList(),
-                names);
-        topology.setScorerDigest(request.getDigest())
-                .clearScorerNames()
-                .addAllScorerNames(names)
-                .clearOnDemandScorerNames()
-                .addAllOnDemandScorerNames(request.getOnDemandNamesList());
-    }
-
     private void raiseClusterVersion(int version) {
         int maxVersion = ProtocolVersions.RELEASE.maxVersion();
         check(
@@ -377,12 +352,12 @@ public final class TopologyChanges {
                 value);
     }
 
-    private static void checkName(String field, String value, Pattern pattern) {
+    static void checkName(String field, String value, Pattern pattern) {
         check(pattern.matcher(value).matches(), "%s='%s', expected a match of %s", field, value, pattern);
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static void check(boolean condition, String format, Object... arguments) {
+    static void check(boolean condition, String format, Object... arguments) {
         if (!condition) {
             throw ShuntException.invalidArgument(format.formatted(arguments));
         }

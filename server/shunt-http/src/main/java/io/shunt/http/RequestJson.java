@@ -59,6 +59,7 @@ final class RequestJson {
         Duration deadline = DEFAULT_DEADLINE;
         boolean explain = false;
         boolean matchDetails = false;
+        String scorerDigest = null;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
@@ -75,6 +76,7 @@ final class RequestJson {
                         default -> throw input.createTypeError("\"flagged\" or \"all\"");
                     };
                 case "deadline_ms" -> deadline = readDeadline(input);
+                case "scorer_digest" -> scorerDigest = input.readString();
                 case "explain" -> explain = input.readBoolean();
                 case "match_details" -> matchDetails = input.readBoolean();
                 case "on_score_error" -> onScoreError = readOnScoreError(input);
@@ -91,7 +93,8 @@ final class RequestJson {
                 explain,
                 includeScans,
                 onScoreError,
-                matchDetails);
+                matchDetails,
+                scorerDigest);
     }
 
     static RecallRequest readRecall(JsonInput input) {

@@ -61,6 +61,7 @@ final class Router {
                         DecisionRoutes.createRoutes(),
                         MonitoringRoutes.createRoutes(backend),
                         OperatorRoutes.createRoutes(),
+                        ScorerRoutes.createRoutes(),
                         StaticRoutes.createRoutes())
                 .flatMap(List::stream)
                 .toList();

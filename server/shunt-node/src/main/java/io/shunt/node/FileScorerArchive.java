@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class FileScorerArchive implements ScorerArchive {
     private static final Logger LOG = LoggerFactory.getLogger(FileScorerArchive.class);
     private static final int FORMAT = 1;
-    private static final String MANIFEST_NAME = "scorers.yaml";
+    static final String MANIFEST_NAME = "scorers.yaml";
 
     private record Manifest(int format, List<ScorerConfig> scorers) {}
 
@@ -74,7 +74,8 @@ public final class FileScorerArchive implements ScorerArchive {
         return copies;
     }
 
-    private Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, boolean isLegacy) throws IOException {
+    private synchronized Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, boolean isLegacy)
+            throws IOException {
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
         DurableFiles.createDirectories(stagingDirectory);
@@ -132,7 +133,7 @@ public final class FileScorerArchive implements ScorerArchive {
     }
 
     @Override
-    public void retainVersions(Set<Long> digests) throws IOException {
+    public synchronized void retainVersions(Set<Long> digests) throws IOException {
         List<Path> retainedDirectories =
                 digests.stream().map(this::getDirectory).toList();
         try (Stream<Path> paths = Files.list(directory)) {
@@ -141,6 +142,16 @@ public final class FileScorerArchive implements ScorerArchive {
                 DirectoryTrees.delete(path);
             }
         }
+    }
+
+    /** Returns the directory for packages in transit, which {@link #retainVersions} deletes. */
+    Path getTransferDirectory() {
+        return directory.resolve("transfers");
+    }
+
+    /** Returns whether {@link #findVersion} may find {@code digest}. It reads no file. */
+    boolean hasDirectory(long digest) {
+        return Files.exists(getDirectory(digest));
     }
 
     private Path getDirectory(long digest) {

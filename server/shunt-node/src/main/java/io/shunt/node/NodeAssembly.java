@@ -16,6 +16,7 @@ import io.shunt.catalog.scorer.ScorerRegistration;
 import io.shunt.catalog.witness.CatalogWitness;
 import io.shunt.coordinator.Coordinator;
 import io.shunt.coordinator.admin.CoordinatorAdmin;
+import io.shunt.coordinator.admin.ScorerUploads;
 import io.shunt.coordinator.admin.StatusReporter;
 import io.shunt.decisionlog.DecisionLog;
 import io.shunt.decisionlog.FeedClock;
@@ -190,7 +191,7 @@ public final class NodeAssembly implements Component {
                 deltas,
                 catalog,
                 writer,
-                history,
+                add(new ScorerUploads(context, history)),
                 observers,
                 decisionLog == null ? DecisionRecorder.NONE : decisionLog));
         drainAction = onIdle -> coordinator.drain(decisionLog == null ? onIdle : () -> decisionLog.drain(onIdle));
@@ -265,8 +266,17 @@ public final class NodeAssembly implements Component {
                 archive.addVersion(
                         clusterFile.config().scorers(), clusterFile.path().resolveSibling("")),
                 version -> loadScorers(version, processor, cores),
-                resources.createExecutor("scorer-load"),
+                () -> resources.createExecutor("scorer-load"),
                 faults::isScorerAlias));
+        if (archive instanceof FileScorerArchive files) {
+            var packages = add(new ScorerPackageServer(
+                    context.loop(),
+                    new ScorerPackageStore(files),
+                    resources.createExecutor("scorer-chunks"),
+                    resources.createExecutor("scorer-packages"),
+                    versions::postponeDeletion));
+            versions.setFetcher(add(new ScorerFetcher(context, packages)));
+        }
         if (versions.hasConfiguredScorers()) {
             add(new ScorerRegistration(context, versions.describeScorers()));
         }

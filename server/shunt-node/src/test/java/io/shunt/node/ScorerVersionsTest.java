@@ -205,7 +205,7 @@ class ScorerVersionsTest {
                 archive,
                 archive.addVersion(scorers, directory),
                 this::loadScorers,
-                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000),
+                () -> new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000),
                 _ -> false);
         ClusterState.Builder state = ClusterState.newBuilder().setEpoch(2).setScorerDigest(activeDigest);
         List.of("rule-0", "rule-1")

@@ -50,6 +50,13 @@ public final class SweepCommand implements Callable<Integer> {
     @Option(names = "--include", paramLabel = "flagged|all", description = "Which rows to list. Default: flagged.")
     private Include include = Include.FLAGGED;
 
+    @Option(
+            names = "--scorer-digest",
+            paramLabel = "DIGEST",
+            description =
+                    "Scores with this version from shunt scorers status. The verdicts of an inactive one are not recorded.")
+    private @Nullable String scorerDigest;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -76,7 +83,8 @@ public final class SweepCommand implements Callable<Integer> {
                 options.isExplained(),
                 /* includeScans= */ false,
                 options.getOnScoreError(),
-                options.hasMatchDetails());
+                options.hasMatchDetails(),
+                scorerDigest);
         try (ShuntClient client = connection.createClient()) {
             QueryOptions.awaitConnection(client);
             options.printResult(

@@ -276,6 +276,10 @@ class ScorersIT {
         restartWorker("intake-0");
         CLUSTER.getProcesses().stop(List.of("rule-1"));
         DirectoryTrees.delete(CLUSTER.getDirectory().getDataDirectory("rule-1"));
+        // With a file in place of this directory, it cannot copy the active scorers from another worker.
+        Files.createFile(Files.createDirectories(
+                        CLUSTER.getDirectory().getDataDirectory("rule-1").resolve("scorers"))
+                .resolve("transfers"));
         CLUSTER.start("rule-1");
         assertScreens(oldDigest, Map.of("risk", 100), List.of());
         TestCluster.waitUntilAsserted(() -> assertThat(CLUSTER.run("status").output())

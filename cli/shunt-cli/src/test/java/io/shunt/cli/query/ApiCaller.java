@@ -106,6 +106,23 @@ final class ApiCaller {
         return call(path, body);
     }
 
+    /** Posts a body that is no JSON. */
+    Outcome postBytes(String target, byte[] body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(baseUrl + target))
+                .header("Authorization", "Bearer " + token)
+                .POST(BodyPublishers.ofByteArray(body))
+                .build();
+        HttpResponse<String> response =
+                HTTP.sendAsync(request, BodyHandlers.ofString()).join();
+        JsonNode responseBody = JSON.readTree(response.body());
+        assertMatchesSchema(
+                responseBody,
+                response.statusCode() == 200
+                        ? document.get("paths").get(target.split("\\?", -1)[0]).at("/post/responses/200")
+                        : document.at("/components/responses/Error"));
+        return new Outcome(response.statusCode(), responseBody, response.headers());
+    }
+
     private Outcome call(String target, String requestBody) {
         HttpResponse<String> response = send(target, requestBody);
         JsonNode operation = document.get("paths")

@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.AuditRecord;
@@ -13,6 +14,7 @@ import io.shunt.protocol.wire.CommandOrigin;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ProposalRecord;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -134,6 +136,18 @@ public final class AuditEvents {
                         "scorers_changed",
                         field.getName(),
                         "%016x -> %016x".formatted(before.getScorerDigest(), after.getScorerDigest()));
+            case ClusterState.SCORER_VERSIONS_FIELD_NUMBER -> {
+                addSetEvents(AuditEvents::listPublishedDigests, "scorers_published", "scorers_removed");
+                // An activation drops an unpublished version by itself.
+                if (before.getScorerDigest() == after.getScorerDigest()) {
+                    before.getScorerVersionsList().stream()
+                            .filter(version -> !version.getIsPublished()
+                                    && KeptScorerVersions.findVersion(after, version.getDigest())
+                                            .isEmpty())
+                            .forEach(version -> addEvent(
+                                    "scorers_removed", KeptScorerVersions.formatDigest(version.getDigest()), ""));
+                }
+            }
             case ClusterState.CLOSED_STATIONS_FIELD_NUMBER ->
                 addSetEvents(ClusterState::getClosedStationsList, "station_closed", "station_opened");
             case ClusterState.DECOMMISSIONING_NODE_IDS_FIELD_NUMBER ->
@@ -181,6 +195,13 @@ public final class AuditEvents {
                         field.getName(),
                         formatChange(field, before, after));
         }
+    }
+
+    private static List<String> listPublishedDigests(ClusterState state) {
+        return state.getScorerVersionsList().stream()
+                .filter(ScorerVersion::getIsPublished)
+                .map(version -> KeptScorerVersions.formatDigest(version.getDigest()))
+                .toList();
     }
 
     private void addTokenEvents() {

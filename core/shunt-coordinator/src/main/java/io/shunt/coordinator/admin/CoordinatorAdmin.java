@@ -6,6 +6,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.coordinator.admin.ReportCollector.Reply;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.Failures;
@@ -117,6 +118,11 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
 
     @Override
     public void onTopology(Topology topology) {
+        if (!KeptScorerVersions.listVersions(topology.getState())
+                .equals(KeptScorerVersions.listVersions(this.topology.getState()))) {
+            // The next step of a rollout reads the status, and must see this one.
+            responseByRequest.keySet().removeIf(AdminRequest::hasStatus);
+        }
         this.topology = topology;
         reporter.onTopology(topology);
     }
@@ -215,7 +221,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case READINESS, FEED, STATISTICS, KIND_NOT_SET ->
+            case READINESS, SCORER_UPLOAD, FEED, STATISTICS, KIND_NOT_SET ->
                 throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }

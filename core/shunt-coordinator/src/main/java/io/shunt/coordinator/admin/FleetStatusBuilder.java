@@ -3,9 +3,11 @@ package io.shunt.coordinator.admin;
 import io.shunt.coordinator.admin.ReportCollector.Reply;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.UpgradeProgress;
 import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.KeptScorers;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.Metric;
 import io.shunt.protocol.wire.NodeReport;
@@ -15,7 +17,6 @@ import io.shunt.protocol.wire.NodeStatus.Health;
 import io.shunt.protocol.wire.QueryInterval;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -77,7 +78,9 @@ final class FleetStatusBuilder {
                 .removeIf(key -> Math.abs(wallTimeMillis / 1000 - key.epochSecond()) > QueryStatistics.HISTORY_SECONDS);
         FleetStatus.Builder status = FleetStatus.newBuilder()
                 .setCoordinator(coordinator)
-                .setScorerDigest(HexFormat.of().toHexDigits(topology.getState().getScorerDigest()))
+                .setScorerDigest(
+                        KeptScorerVersions.formatDigest(topology.getState().getScorerDigest()))
+                .addAllKeptScorers(describeKeptScorers(topology))
                 .setCollectedAtMillis(wallTimeMillis)
                 .setTopologyEpoch(topology.getEpoch())
                 .setClusterVersion(topology.getClusterVersion())
@@ -157,8 +160,22 @@ final class FleetStatusBuilder {
         return node.build();
     }
 
+    private static List<KeptScorers> describeKeptScorers(Topology topology) {
+        return KeptScorerVersions.listVersions(topology.getState()).stream()
+                .map(version -> KeptScorers.newBuilder()
+                        .setDigest(KeptScorerVersions.formatDigest(version.getDigest()))
+                        .addAllNames(version.getNamesList())
+                        .addAllOnDemandNames(version.getOnDemandNamesList())
+                        .setPublished(version.getIsPublished())
+                        .setHasBeenActive(version.getHasBeenActive())
+                        .build())
+                .toList();
+    }
+
     private static void addScorerStatus(NodeStatus.Builder node, NodeReport report) {
-        node.setScorerDigest(report.getScorerDigest()).addAllHeldScorers(report.getHeldScorersList());
+        node.setScorerDigest(report.getScorerDigest())
+                .addAllHeldScorers(report.getHeldScorersList())
+                .addAllScorerLoadErrors(report.getScorerLoadErrorsList());
         boolean isMissing = findMetric(report, SCORERS_MISSING).orElse(0) == 1;
         if (isMissing || findMetric(report, SCORER_BROKEN).orElse(0) == 1) {
             node.setCannotScore(true);

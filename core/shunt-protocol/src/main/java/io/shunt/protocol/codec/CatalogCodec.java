@@ -116,6 +116,8 @@ public final class CatalogCodec {
                     ACCEPT_LOSS,
                     CHANGE_SETTINGS,
                     FINALIZE_UPGRADE,
+                    PUBLISH_SCORERS,
+                    REMOVE_SCORERS,
                     ACTIVATE_SCORERS -> true;
             case CHANGE_RULES,
                     RESTORE_BACKUP_PAGE,

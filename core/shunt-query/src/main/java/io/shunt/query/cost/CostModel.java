@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * Everything that one coordinator has learned about workers, operators and rows. One objective decides plans and
  * batch sizes: the predicted wall time, plus the worker time that rows and packets take at the price of their pool.
  */
-public final class CostModel {
+public final class CostModel implements ScorerCosts {
     /** The assumed CPU time of encoding, copying and parsing one byte of a message, at both ends. */
     static final double CPU_NANOS_PER_BYTE = 5;
 
@@ -155,7 +155,12 @@ public final class CostModel {
         return cpuNanos;
     }
 
-    /** Like {@link #sumMeanScoreNanos}, for a row of one stream. */
+    @Override
+    public void recordScoreNanos(int scorerIndex, int streamHash, long cpuNanos) {
+        getScorer(scorerIndex).getCosts().record(streamHash, cpuNanos);
+    }
+
+    @Override
     public float estimateScoreNanos(ScorerSet rowScorers, int streamHash) {
         float cpuNanos = 0;
         for (int position = 0; position < rowScorers.size(); position++) {

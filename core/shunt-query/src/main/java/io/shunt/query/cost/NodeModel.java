@@ -34,11 +34,8 @@ public final class NodeModel {
     private long reportedAtNanos;
 
     private double roundTripNanos = MILLISECONDS.toNanos(1);
-    private long faultyScorerDigest;
-    private ScorerSet faultyScorers = ScorerSet.NONE;
-    private long scorerFaultEndNanos;
-    private ScorerSet pausedScorers = ScorerSet.NONE;
-    private long scorerPauseEndNanos;
+    private final AvoidedScorers faultyScorers = new AvoidedScorers(FAULT_MEMORY_NANOS);
+    private final AvoidedScorers pausedScorers = new AvoidedScorers(SCORER_PAUSE_NANOS);
     private long readRefusalEndNanos;
     private boolean suspect;
     private boolean late;
@@ -140,7 +137,7 @@ public final class NodeModel {
     }
 
     boolean hasScorerFault(long nowNanos) {
-        return nowNanos < scorerFaultEndNanos;
+        return faultyScorers.hasEntries(nowNanos);
     }
 
     /** Returns whether the node has reported that it lacks {@code version}. A report that predates the version says nothing. */
@@ -153,25 +150,22 @@ public final class NodeModel {
     }
 
     public void recordScorerFault(long scorerDigest, ScorerSet scorers, long nowNanos) {
-        faultyScorers = hasScorerFault(nowNanos) ? faultyScorers.plus(scorers) : scorers;
-        faultyScorerDigest = scorerDigest;
-        scorerFaultEndNanos = nowNanos + FAULT_MEMORY_NANOS;
+        faultyScorers.addScorers(scorerDigest, scorers, nowNanos);
     }
 
     /** Records that the node's processes for {@code scorers} are restarting or stalled. */
-    public void recordScorerPause(ScorerSet scorers, long nowNanos) {
-        pausedScorers = nowNanos < scorerPauseEndNanos ? pausedScorers.plus(scorers) : scorers;
-        scorerPauseEndNanos = nowNanos + SCORER_PAUSE_NANOS;
+    public void recordScorerPause(long scorerDigest, ScorerSet scorers, long nowNanos) {
+        pausedScorers.addScorers(scorerDigest, scorers, nowNanos);
     }
 
     public boolean canScore(long scorerDigest, ScorerSet scorers, long nowNanos) {
-        return (nowNanos >= scorerPauseEndNanos || !pausedScorers.containsAny(scorers))
+        return !pausedScorers.containsAny(scorerDigest, scorers, nowNanos)
                 && hasWorkingScorers(scorerDigest, scorers, nowNanos);
     }
 
     /** Unlike {@link #canScore}, it holds during a pause, for whose end rows can wait. */
     public boolean hasWorkingScorers(long scorerDigest, ScorerSet scorers, long nowNanos) {
-        return !hasScorerFault(nowNanos) || scorerDigest != faultyScorerDigest || !faultyScorers.containsAny(scorers);
+        return !faultyScorers.containsAny(scorerDigest, scorers, nowNanos);
     }
 
     public void recordReadRefusal(long nowNanos) {

@@ -1,10 +1,16 @@
 package io.shunt.query.plan;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.ScorerVersion;
+import java.util.Collections;
 import java.util.List;
 
 /** The rules, matcher and scorers against which every row of one result is computed. */
@@ -42,6 +48,27 @@ public record Snapshot(
                 && contentHash.equals(other.contentHash)
                 && matchingVersion == other.matchingVersion
                 && onDemandScorers.equals(other.onDemandScorers);
+    }
+
+    /**
+     * Returns this snapshot with the scorers of {@code digest}. It throws {@code INVALID_ARGUMENT} unless the workers of {@code topology}
+     * keep those, and they begin with the names of this snapshot, on which its rules may depend.
+     */
+    public Snapshot withScorers(Topology topology, long digest) {
+        FeatureGate.V0_5.requireOpen(topology.getState(), "naming a scorer digest");
+        ScorerVersion version = KeptScorerVersions.getVersion(topology.getState(), digest);
+        List<String> names = version.getNamesList();
+        if (Collections.indexOfSubList(names, scorerNames) != 0) {
+            throw ShuntException.invalidArgument("scorer_digest=%s has scorers=%s, which must begin with the active %s"
+                    .formatted(KeptScorerVersions.formatDigest(digest), names, scorerNames));
+        }
+        return new Snapshot(
+                ruleVersion,
+                contentHash,
+                matchingVersion,
+                digest,
+                names,
+                ScorerSet.ofNames(version.getOnDemandNamesList(), names));
     }
 
     /** Returns the scorers that every row needs. */

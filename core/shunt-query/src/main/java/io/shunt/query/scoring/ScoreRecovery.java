@@ -210,7 +210,7 @@ public final class ScoreRecovery implements Component {
                         .filter(worker -> worker.getId().equals(workerId))
                         .forEach(worker -> {
                             if (isPaused) {
-                                worker.recordScorerPause(scorers, loop.nanoTime());
+                                worker.recordScorerPause(row.stage().scorerDigest(), scorers, loop.nanoTime());
                             } else {
                                 worker.recordScorerFault(row.stage().scorerDigest(), scorers, loop.nanoTime());
                             }
@@ -227,19 +227,22 @@ public final class ScoreRecovery implements Component {
 
         /** Tells every worker of a change, because other event loops and coordinators may send them the row too. */
         private void setSuspected(ScorerSet changedScorers, boolean isSuspected) {
-            ScorerSet previous = suspectedRows.findScorers(row.key());
+            ScorerSet previous = suspectedRows.findScorers(row.stage().scorerDigest(), row.key());
             for (int scorerIndex : changedScorers.indexes()) {
                 if (previous.contains(scorerIndex) != isSuspected) {
                     ExecutionMessage.Builder message = ExecutionMessage.newBuilder()
                             .setRowSuspicion(RowSuspicion.newBuilder()
                                     .setPayloadHash(row.payload().hashCode())
+                                    .setScorerDigest(row.stage().scorerDigest())
                                     .setScorerIndex(scorerIndex)
                                     .setIsSuspected(isSuspected));
                     model.listWorkers().forEach(worker -> sendMessage(worker.getId(), message));
                 }
             }
             suspectedRows.setScorers(
-                    row.key(), isSuspected ? previous.plus(changedScorers) : previous.minus(changedScorers));
+                    row.stage().scorerDigest(),
+                    row.key(),
+                    isSuspected ? previous.plus(changedScorers) : previous.minus(changedScorers));
         }
 
         private void tryNextWorker() {

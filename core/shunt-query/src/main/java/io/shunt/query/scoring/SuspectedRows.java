@@ -16,7 +16,9 @@ public final class SuspectedRows {
     private final EventLoop loop;
 
     /** In order of expiry. */
-    private final SequencedMap<RowKey, Entry> entries = new LinkedHashMap<>();
+    private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+
+    private record Key(long scorerDigest, RowKey rowKey) {}
 
     private record Entry(ScorerSet scorers, long expiryNanos) {}
 
@@ -25,7 +27,8 @@ public final class SuspectedRows {
     }
 
     /** Replaces the scorers whose processes the row may harm. */
-    void setScorers(RowKey key, ScorerSet scorers) {
+    void setScorers(long scorerDigest, RowKey rowKey, ScorerSet scorers) {
+        var key = new Key(scorerDigest, rowKey);
         if (scorers.isEmpty()) {
             entries.remove(key);
             return;
@@ -37,8 +40,8 @@ public final class SuspectedRows {
     }
 
     /** Returns the scorers whose processes the row may harm. */
-    public ScorerSet findScorers(RowKey key) {
-        Entry entry = isEmpty() ? null : entries.get(key);
+    public ScorerSet findScorers(long scorerDigest, RowKey rowKey) {
+        Entry entry = isEmpty() ? null : entries.get(new Key(scorerDigest, rowKey));
         return entry == null ? ScorerSet.NONE : entry.scorers();
     }
 

@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -47,7 +48,7 @@ public final class ScorerExecutor {
     private final double cpuCores;
     private final BatchObserver observer;
     private final Map<QueueKey, ScorerQueue> queueByKey = new LinkedHashMap<>();
-    private final Map<Integer, SuspectedPayloads> suspectedPayloadsByScorer = new HashMap<>();
+    private final Map<QueueKey, SuspectedPayloads> suspectedPayloadsByKey = new HashMap<>();
     private List<ScorerStatistics> statistics = List.of();
     private long statisticsExpiryNanos = Long.MIN_VALUE;
     private long nextSequence;
@@ -88,6 +89,7 @@ public final class ScorerExecutor {
     public List<ScorerStatistics> describeStatistics(long nowNanos) {
         if (nowNanos >= statisticsExpiryNanos) {
             statisticsExpiryNanos = nowNanos + MAX_STATISTICS_AGE_NANOS;
+            closeUnloadedQueues();
             statistics = queueByKey.entrySet().stream()
                     .filter(entry -> entry.getKey().scorerDigest() == activeDigest)
                     .map(entry -> entry.getValue()
@@ -145,15 +147,7 @@ public final class ScorerExecutor {
         List<Cancellable> jobs = new ArrayList<>(stage.scorerIndexes().size());
         for (int scorerIndex : stage.scorerIndexes()) {
             var key = new QueueKey(stage.scorerDigest(), scorerIndex);
-            ScorerQueue queue = queueByKey.computeIfAbsent(
-                    key,
-                    _ -> new ScorerQueue(
-                            context,
-                            () -> requireNonNull(source.findScorers(key.scorerDigest()))
-                                    .get(scorerIndex),
-                            cpuCores,
-                            getSuspectedPayloads(scorerIndex),
-                            observer));
+            ScorerQueue queue = getQueue(key, scorers.get(scorerIndex));
             jobs.add(submitter.apply(queue, combined.createListener(jobs.size())));
         }
         return () -> jobs.forEach(Cancellable::cancel);
@@ -173,13 +167,39 @@ public final class ScorerExecutor {
         listener.flush();
     }
 
+    private ScorerQueue getQueue(QueueKey key, LoadedScorer scorer) {
+        return queueByKey.computeIfAbsent(
+                key,
+                _ -> new ScorerQueue(
+                        context,
+                        key.scorerDigest(),
+                        // A batch can end after its version has been unloaded.
+                        () -> Optional.ofNullable(source.findScorers(key.scorerDigest()))
+                                .map(scorers -> scorers.get(key.scorerIndex()))
+                                .orElse(scorer),
+                        cpuCores,
+                        getSuspectedPayloads(key),
+                        observer));
+    }
+
+    /** Forgets the queues of the versions that the source has unloaded. No query can be waiting for them. */
+    private void closeUnloadedQueues() {
+        for (QueueKey key : List.copyOf(queueByKey.keySet())) {
+            if (source.findScorers(key.scorerDigest()) == null) {
+                requireNonNull(queueByKey.remove(key)).close();
+            }
+        }
+        suspectedPayloadsByKey.keySet().removeIf(key -> source.findScorers(key.scorerDigest()) == null);
+    }
+
     public void recordSuspicion(RowSuspicion suspicion) {
-        getSuspectedPayloads(suspicion.getScorerIndex())
+        long digest = suspicion.hasScorerDigest() ? suspicion.getScorerDigest() : activeDigest;
+        getSuspectedPayloads(new QueueKey(digest, suspicion.getScorerIndex()))
                 .recordSuspicion(suspicion, context.loop().nanoTime());
     }
 
-    private SuspectedPayloads getSuspectedPayloads(int scorerIndex) {
-        return suspectedPayloadsByScorer.computeIfAbsent(scorerIndex, _ -> new SuspectedPayloads());
+    private SuspectedPayloads getSuspectedPayloads(QueueKey key) {
+        return suspectedPayloadsByKey.computeIfAbsent(key, _ -> new SuspectedPayloads());
     }
 
     boolean isCongested() {

@@ -29,9 +29,11 @@ final class ScorerQueue {
     private final SuspectedPayloads suspectedPayloads;
     private @Nullable IsolatedExecutor isolatedExecutor;
     private boolean dispatchScheduled;
+    private boolean isClosed;
 
     ScorerQueue(
             NodeContext context,
+            long scorerDigest,
             Supplier<LoadedScorer> scorer,
             double cpuCores,
             SuspectedPayloads suspectedPayloads,
@@ -40,7 +42,7 @@ final class ScorerQueue {
         this.suspectedPayloads = suspectedPayloads;
         this.observer = observer;
         loop = context.loop();
-        metrics = new ScorerMetrics(context.metrics(), scorer.get().name());
+        metrics = new ScorerMetrics(context.metrics(), scorer.get().name(), scorerDigest);
         profile = new ScorerProfile(scorer.get().limits(), cpuCores);
         runningBatches = new RunningBatches(profile);
         overdueCalls = new OverdueCalls(this);
@@ -88,7 +90,15 @@ final class ScorerQueue {
         return isolatedExecutor == null ? 0 : isolatedExecutor.getQueuedJobCount();
     }
 
+    /** Starts no further batch, not even for a control row. */
+    void close() {
+        isClosed = true;
+    }
+
     void dispatchBatches() {
+        if (isClosed) {
+            return;
+        }
         // A listener may cancel its job, which then starts no further rows.
         reporter.flushListeners();
         long nowNanos = loop.nanoTime();

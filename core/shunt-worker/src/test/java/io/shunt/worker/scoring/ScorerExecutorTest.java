@@ -62,8 +62,12 @@ class ScorerExecutorTest {
                 .extracting(scorer -> scorer.getFailureShare() > 0)
                 .containsExactly(false, true, false);
         assertThat(node.getContext().metrics().takeSnapshot())
-                .containsEntry("scorer_wall_nanos_total{scorer=\"remote\"}", 80e6)
-                .containsEntry("scorer_row_failures_total{scorer=\"strict\"}", 8.0);
+                .containsEntry("scorer_wall_nanos_total{scorer=\"remote\",digest=\"0000000000000000\"}", 80e6)
+                .containsEntry(
+                        "scorer_batch_nanos_bucket{scorer=\"remote\",digest=\"0000000000000000\",le=\"3000000\"}", 0.0)
+                .containsEntry(
+                        "scorer_batch_nanos_bucket{scorer=\"remote\",digest=\"0000000000000000\",le=\"10000000\"}", 8.0)
+                .containsEntry("scorer_row_failures_total{scorer=\"strict\",digest=\"0000000000000000\"}", 8.0);
     }
 
     /** Otherwise every coordinator would report unready, although most screens can be answered. */

@@ -59,8 +59,7 @@ public record ClusterConfig(
         Validation.checkRange("decision_log_mib", decisionLogMib, 0, 1 << 24);
         checkReuseCacheMib(reuseCacheMib);
         Validation.checkRange("join_cost_us", joinCostUs, 0, 1_000_000);
-        Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
-        Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
+        ScorerConfig.validateList(scorers);
         Validation.checkDistinct("token", localTokens.stream().map(TokenConfig::name));
         var _ = SchedulingPolicy.create(policy, tuning);
         sharedNames.forEach(name -> Validation.check(

@@ -59,6 +59,25 @@ public record ClusterFile(Path path, ClusterConfig config) {
         }
     }
 
+    /** Reads {@code scorers} from a YAML file, such as a cluster file, and ignores its other fields. Errors begin with {@code displayName}. */
+    public static List<ScorerConfig> readScorers(Path path, String displayName) throws IOException {
+        try {
+            if (!(MAPPER.readTree(Files.readString(path)) instanceof ObjectNode document)) {
+                throw new IOException(displayName + ": expected a YAML mapping");
+            }
+            return MAPPER.treeToValue(document.retain("scorers"), ScorerList.class)
+                    .scorers();
+        } catch (JacksonException e) {
+            throw new IOException(displayName + ": " + describeError(e), e);
+        }
+    }
+
+    record ScorerList(List<ScorerConfig> scorers) {
+        ScorerList {
+            ScorerConfig.validateList(scorers);
+        }
+    }
+
     private static void addDefaults(ObjectNode document) {
 
         ObjectNode defaults = document.objectNode()

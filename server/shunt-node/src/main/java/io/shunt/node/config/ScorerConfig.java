@@ -70,6 +70,11 @@ public record ScorerConfig(
         }
     }
 
+    static void validateList(List<ScorerConfig> scorers) {
+        Validation.check(!scorers.isEmpty(), () -> "scorers is empty, expected at least one");
+        Validation.checkDistinct("scorer", scorers.stream().map(ScorerConfig::name));
+    }
+
     /** Hashes the names, class names, settings and evaluations. The catalog stores the result, so it never changes. */
     public static long computeSettingsDigest(List<ScorerConfig> scorers) {
         String description = scorers.stream()

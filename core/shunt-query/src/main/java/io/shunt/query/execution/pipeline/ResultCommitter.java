@@ -125,12 +125,12 @@ public final class ResultCommitter {
         if (!scorers.isEmpty()) {
             long cpuNanos = results.getScoreCpuNanos(rowIndex);
             // A row that is costly to score is probably as costly to join.
-            row.costRatio = (float)
-                    RowResults.computeCostRatio((double) cpuNanos, model.estimateScoreNanos(scorers, row.streamHash));
+            row.costRatio = (float) RowResults.computeCostRatio(
+                    (double) cpuNanos, pipeline.getScorerCosts().estimateScoreNanos(scorers, row.streamHash));
             for (int position = 0; position < scorers.size(); position++) {
-                model.getScorer(scorers.get(position))
-                        .getCosts()
-                        .record(row.streamHash, results.getScoreCpuNanos(rowIndex, position));
+                pipeline.getScorerCosts()
+                        .recordScoreNanos(
+                                scorers.get(position), row.streamHash, results.getScoreCpuNanos(rowIndex, position));
             }
             attempt.history.actualCpuNanos += cpuNanos;
         }

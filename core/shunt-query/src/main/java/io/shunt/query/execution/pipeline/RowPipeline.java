@@ -11,8 +11,10 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.InactiveScorerCosts;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.ScorerCosts;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.QueryExecution;
 import io.shunt.query.execution.delta.DeltaService;
@@ -58,6 +60,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final QueryDeadlines deadlines;
     private final BatchTiming timing;
 
+    private final @Nullable InactiveScorerCosts inactiveScorerCosts;
+
     private @Nullable RecallComparison comparison;
     private LongSupplier deltaSilence = () -> 0;
 
@@ -90,6 +94,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
         this.deltas = deltas;
         this.parser = parser;
+        this.inactiveScorerCosts = request.message().getSweep().hasScorerDigest()
+                ? new InactiveScorerCosts(scheduler.getCostModel())
+                : null;
         this.plan = new AdaptivePlan(this, scheduler, logicalPlan);
         this.deadlines = new QueryDeadlines(scheduler.getConfig(), request);
         this.timing = new BatchTiming(this, scheduler, deadlines);
@@ -145,6 +152,16 @@ public final class RowPipeline implements AdmissionController.Candidate {
             // An ended screen's rows stay here, and a later duplicate of its request has the same key.
             ledger.checkEveryRow(requests::apply);
         }
+    }
+
+    /** Returns whether the sweep has named other scorers than the active ones. No parcel is judged by its verdicts. */
+    public boolean usesInactiveScorers() {
+        return inactiveScorerCosts != null;
+    }
+
+    /** Returns where the costs of this query's scorers are learned. */
+    ScorerCosts getScorerCosts() {
+        return inactiveScorerCosts == null ? scheduler.getCostModel() : inactiveScorerCosts;
     }
 
     public boolean isShared() {

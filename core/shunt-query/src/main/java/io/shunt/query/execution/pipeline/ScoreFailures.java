@@ -73,7 +73,7 @@ public final class ScoreFailures {
 
     /** Takes a held row if an earlier query's failure keeps it from the shared processes, and returns whether it did. */
     boolean interceptRow(Row row, long nowNanos) {
-        ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(row.getKey());
+        ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(getScorerDigest(), row.getKey());
         row.failedScorers = row.failedScorers.plus(rowSuspectedScorers);
         boolean isSuspected = rowSuspectedScorers.containsAny(listMissingScorers(row));
         if (isSuspected) {
@@ -123,7 +123,7 @@ public final class ScoreFailures {
                 continue;
             }
             ScorerSet unsafeScorers =
-                    isolatedScorers.plus(recovery.getSuspectedRows().findScorers(row.getKey()));
+                    isolatedScorers.plus(recovery.getSuspectedRows().findScorers(getScorerDigest(), row.getKey()));
             if (unsafeScorers.containsAny(listMissingScorers(row))) {
                 RowRecovery rowRecovery = createRecovery(row, /* isNewSuspect= */ false);
                 rowRecovery.isCounted = true;
@@ -196,7 +196,7 @@ public final class ScoreFailures {
     private void recordNodeFault(NodeModel node, Attempt attempt, ScoreFailure failure, long nowNanos) {
         ScorerSet scorer = ScorerSet.of(failure.getScorerIndex());
         switch (failure.getCause()) {
-            case UNAVAILABLE -> node.recordScorerPause(scorer, nowNanos);
+            case UNAVAILABLE -> node.recordScorerPause(getScorerDigest(), scorer, nowNanos);
             case BROKEN -> node.recordScorerFault(getScorerDigest(), scorer, nowNanos);
             case OTHER_SCORERS ->
                 node.recordScorerFault(

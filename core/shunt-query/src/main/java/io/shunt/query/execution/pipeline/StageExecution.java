@@ -79,7 +79,8 @@ final class StageExecution {
 
     /** A row that has moved goes first, since it has lost time. */
     void addRow(Row row, long nowNanos) {
-        row.scoreWorkNanos = row.costRatio * model.estimateScoreNanos(pendingScorers, row.streamHash);
+        row.scoreWorkNanos =
+                row.costRatio * pipeline.getScorerCosts().estimateScoreNanos(pendingScorers, row.streamHash);
         row.joinWorkNanos = row.costRatio * model.getJoinCosts().estimateCpuNanos(row.streamHash);
         if (rows.isEmpty()) {
             recordDispatch(nowNanos);
@@ -109,7 +110,7 @@ final class StageExecution {
      * row was queued. An estimate that is too low costs a replan, and one that is too high only an exchange.
      */
     double estimateScoreNanos(Row row, ScorerSet scorers) {
-        float cpuNanos = row.costRatio * model.estimateScoreNanos(scorers, row.streamHash);
+        float cpuNanos = row.costRatio * pipeline.getScorerCosts().estimateScoreNanos(scorers, row.streamHash);
         return scorers.size() == pendingScorers.size() ? Math.max(cpuNanos, row.scoreWorkNanos) : cpuNanos;
     }
 

@@ -44,6 +44,7 @@ public final class RowAggregation implements Aggregation {
     private final @Nullable RecallDifferences differences;
     private final DeltaService deltas;
     private final boolean isPart;
+    private final boolean logsFlaggedScans;
     private final Map<String, Integer> rowCountByRuleId = new LinkedHashMap<>();
     /** The encoding of the next row, if that is large. Its rules are counted. */
     private @Nullable ByteString largeRow;
@@ -64,6 +65,8 @@ public final class RowAggregation implements Aggregation {
         this.comparison = pipeline.findComparison();
         this.differences = comparison == null ? null : comparison.createDifferences(rows);
         this.isPart = pipeline.getLane() == Lane.SWEEP;
+        this.logsFlaggedScans =
+                isPart && !pipeline.usesInactiveScorers() && (comparison == null || !comparison.isPreview());
     }
 
     /** {@code listener} gets the scan and the match of each row that {@link #takePage} lists. */
@@ -198,7 +201,7 @@ public final class RowAggregation implements Aggregation {
 
     /** Returns the encoding of a row. A part also sends the scan of a flagged one, which its root logs. */
     private ByteString listRow(Row row, RuleMatcher.Match match, ScorerDemand demand, ResultSummary.Builder summary) {
-        if (isPart && match.verdict() != Verdict.CLEAR && (comparison == null || !comparison.isPreview())) {
+        if (logsFlaggedScans && match.verdict() != Verdict.CLEAR) {
             summary.addFlaggedScans(row.payload);
         }
         ByteString encoding =

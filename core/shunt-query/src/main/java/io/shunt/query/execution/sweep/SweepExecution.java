@@ -64,6 +64,9 @@ public final class SweepExecution extends QueryExecution {
     private final MemoryBudget.Reservation memory;
     private long reservedBytes;
     private @Nullable Plan plan;
+    /** {@link #query}, with a scorer digest only if the last pin found that inactive. */
+    private SweepQuery partQuery;
+
     private long versionCheckedNanos;
     private @Nullable RowCounter counter;
 
@@ -72,6 +75,7 @@ public final class SweepExecution extends QueryExecution {
             ClientRequest request, QueryTracker tracker, PipelineFactory pipelines, PinRounds pins, PartRouter router) {
         super(request, tracker);
         this.query = request.message().getSweep();
+        this.partQuery = query;
         this.pins = pins;
         this.router = router;
         this.deltas = pipelines.getDeltaService();
@@ -87,6 +91,9 @@ public final class SweepExecution extends QueryExecution {
                     ErrorCode.LIMIT_EXCEEDED,
                     "where has %d bytes, expected at most %d"
                             .formatted(query.getWhere().getSerializedSize(), Limits.MAX_FILTER_BYTES));
+        }
+        if (query.hasRecall() && query.hasScorerDigest()) {
+            throw ShuntException.invalidArgument("a recall takes no scorer_digest");
         }
         if (query.hasWhere()) {
             ScanFilter.validate(RuleCodec.decode(query.getWhere()));
@@ -124,8 +131,13 @@ public final class SweepExecution extends QueryExecution {
         List<String> previousCoordinators =
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
         List<ExchangeSource> previousSources = List.copyOf(sources);
-        plan = Planner.planSweep(
-                query, Snapshot.of(pin), router.getTopology(), station -> selectHomeId(station, nowNanos));
+        Snapshot active = Snapshot.of(pin);
+        Snapshot snapshot =
+                query.hasScorerDigest() ? active.withScorers(pin.topology(), query.getScorerDigest()) : active;
+        partQuery = snapshot.scorerDigest() == active.scorerDigest()
+                ? query.toBuilder().clearScorerDigest().build()
+                : query;
+        plan = Planner.planSweep(query, snapshot, router.getTopology(), station -> selectHomeId(station, nowNanos));
         checkScorerChange(pin);
         List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
         sources.clear();
@@ -168,7 +180,7 @@ public final class SweepExecution extends QueryExecution {
         return Request.newBuilder()
                 .setProgressIntervalMicros(query.hasRecall() ? request.message().getProgressIntervalMicros() : 0)
                 .setTraceParent(getTraceParent())
-                .setSweep(query.toBuilder()
+                .setSweep(partQuery.toBuilder()
                         .setQueryId(getQueryId())
                         .clearCallId()
                         .clearPartCoordinators()

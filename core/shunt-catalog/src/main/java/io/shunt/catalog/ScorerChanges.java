@@ -1,0 +1,113 @@
+package io.shunt.catalog;
+
+import static io.shunt.catalog.TopologyChanges.check;
+import static io.shunt.protocol.KeptScorerVersions.formatDigest;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.KeptScorerVersions;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.wire.ActivateScorers;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ScorerVersion;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** Applies an operator's change of the scorers to the next topology. A refusal is a {@link ShuntException}. */
+final class ScorerChanges {
+    private static final int MAX_SCORER_COUNT = 1_000;
+
+    private ScorerChanges() {}
+
+    /** The workers keep the version that it replaces, so that it can be activated again. */
+    static void activateVersion(ClusterState.Builder topology, ActivateScorers request) {
+        checkNames(topology, request.getNamesList(), request.getOnDemandNamesList());
+        ClusterState previous = topology.build();
+        KeptScorerVersions.findVersion(previous, request.getDigest())
+                .filter(ScorerVersion::getIsPublished)
+                .ifPresent(published -> check(
+                        published.getNamesList().equals(request.getNamesList())
+                                && published.getOnDemandNamesList().equals(request.getOnDemandNamesList()),
+                        "scorer_digest=%s was published with other scorers than %s",
+                        formatDigest(request.getDigest()),
+                        request.getNamesList()));
+        if (FeatureGate.V0_5.isOpen(previous) && request.getDigest() != previous.getScorerDigest()) {
+            topology.clearScorerVersions();
+            for (ScorerVersion version : KeptScorerVersions.listVersions(previous)) {
+                if (version.getIsPublished() || version.getDigest() == previous.getScorerDigest()) {
+                    topology.addScorerVersions(version);
+                }
+            }
+        }
+        topology.setScorerDigest(request.getDigest())
+                .clearScorerNames()
+                .addAllScorerNames(request.getNamesList())
+                .clearOnDemandScorerNames()
+                .addAllOnDemandScorerNames(request.getOnDemandNamesList());
+    }
+
+    /** Repeating it changes nothing. */
+    static void publishVersion(ClusterState.Builder topology, ScorerVersion request) {
+        ClusterState previous = topology.build();
+        FeatureGate.V0_5.requireOpen(previous, "publishing scorers");
+        checkNames(topology, request.getNamesList(), request.getOnDemandNamesList());
+        ScorerVersion version = KeptScorerVersions.findVersion(previous, request.getDigest())
+                .orElse(ScorerVersion.newBuilder()
+                        .setDigest(request.getDigest())
+                        .addAllNames(request.getNamesList())
+                        .addAllOnDemandNames(request.getOnDemandNamesList())
+                        .build());
+        List<ScorerVersion> versions = listOtherVersions(previous, request.getDigest());
+        if (versions.stream().filter(ScorerVersion::getIsPublished).count()
+                >= Limits.MAX_PUBLISHED_SCORER_VERSION_COUNT) {
+            throw new ShuntException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the cluster has the limit of %d published versions of the scorers; remove one with: shunt scorers remove DIGEST"
+                            .formatted(Limits.MAX_PUBLISHED_SCORER_VERSION_COUNT));
+        }
+        versions.add(version.toBuilder().setIsPublished(true).build());
+        topology.clearScorerVersions().addAllScorerVersions(versions);
+    }
+
+    static void removeVersion(ClusterState.Builder topology, long digest) {
+        ClusterState previous = topology.build();
+        FeatureGate.V0_5.requireOpen(previous, "removing scorers");
+        check(
+                digest != previous.getScorerDigest(),
+                "scorer_digest=%s is active; activate another version first",
+                formatDigest(digest));
+        check(
+                KeptScorerVersions.findVersion(previous, digest).isPresent(),
+                "the workers do not keep scorer_digest=%s",
+                formatDigest(digest));
+        topology.clearScorerVersions().addAllScorerVersions(listOtherVersions(previous, digest));
+    }
+
+    private static List<ScorerVersion> listOtherVersions(ClusterState state, long digest) {
+        List<ScorerVersion> versions = new ArrayList<>(state.getScorerVersionsList());
+        versions.removeIf(version -> version.getDigest() == digest);
+        return versions;
+    }
+
+    private static void checkNames(ClusterState.Builder topology, List<String> names, List<String> onDemandNames) {
+        List<String> activeNames = List.copyOf(topology.getScorerNamesList());
+        check(names.size() <= MAX_SCORER_COUNT, "scorer_count=%d, expected at most %d", names.size(), MAX_SCORER_COUNT);
+        names.forEach(name -> TopologyChanges.checkName("scorer", name, Topology.NAME_PATTERN));
+        check(Set.copyOf(names).size() == names.size(), "scorers=%s repeats a name", names);
+        check(
+                Collections.indexOfSubList(names, activeNames) == 0
+                        || Collections.indexOfSubList(activeNames, names) == 0,
+                "scorers=%s may differ from the active %s only by names that are added or removed at the end",
+                names,
+                activeNames);
+        check(
+                onDemandNames.size() <= names.size() && names.containsAll(onDemandNames),
+                "on_demand_names=%s, expected some of scorers=%s",
+                onDemandNames,
+                names);
+    }
+}
