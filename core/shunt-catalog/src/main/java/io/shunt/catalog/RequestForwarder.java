@@ -166,6 +166,7 @@ final class RequestForwarder {
             if (request.hasGetActiveVersion()) {
                 finish(CatalogResponse.newBuilder()
                         .setVersion(pin.ruleVersion())
+                        .setRequiresApproval(pin.topology().getState().getRequireApproval())
                         .build());
                 return;
             }

@@ -80,7 +80,7 @@ final class ProposalRoutes {
         });
     }
 
-    /** The body is optional. */
+    /** The body is optional, and a generated client sends null in its place. */
     private static Decision readDecision(Exchange exchange, boolean takesReason) {
         if (exchange.getBody().isEmpty()) {
             return new Decision(exchange.findIdempotencyKey(), "");
@@ -88,6 +88,9 @@ final class ProposalRoutes {
         return exchange.readBody(input -> {
             String key = null;
             String reason = null;
+            if (input.isNull()) {
+                return new Decision(exchange.findIdempotencyKey(), "");
+            }
             input.beginObject();
             for (String field = input.nextField(); field != null; field = input.nextField()) {
                 if (field.equals("idempotency_key")) {

@@ -23,6 +23,8 @@ import org.openapitools.client.api.DefaultApi;
 import org.openapitools.client.model.Conditions;
 import org.openapitools.client.model.Grant;
 import org.openapitools.client.model.Items;
+import org.openapitools.client.model.ProposalRequest;
+import org.openapitools.client.model.ProposalState;
 import org.openapitools.client.model.RecallRequest;
 import org.openapitools.client.model.Result;
 import org.openapitools.client.model.Row;
@@ -108,6 +110,21 @@ class GeneratedClientIT {
                 .containsExactly("norte");
         assertThat(api.getRuleHistory(null, null).getVersions().getFirst().getVersion())
                 .isEqualTo(version);
+    }
+
+    @Test
+    void proposesReviewsAndRejectsAChange() throws ApiException {
+        Rule rule = new Rule().id("proposed").action(Rule.ActionEnum.BLOCK).keyword(new Items("jade"));
+        long id = api.proposeChange(new ProposalRequest().upsert(List.of(rule)), null)
+                .getProposalId();
+
+        assertThat(api.getProposal(id, null, null).getAdded())
+                .extracting(Rule::getId)
+                .containsExactly("proposed");
+        assertThat(api.rejectProposal(id, null, null).getState()).isEqualTo(ProposalState.REJECTED);
+        assertThat(api.listProposals("rejected").getProposals()).hasSize(1);
+        assertThat(api.readAuditTrail(null, 1L).getEvents().getFirst().getType())
+                .isEqualTo("proposal_rejected");
     }
 
     @Test

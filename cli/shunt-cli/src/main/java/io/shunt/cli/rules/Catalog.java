@@ -136,6 +136,12 @@ final class Catalog implements AutoCloseable {
         return await(client.getActiveVersion(TIMEOUT));
     }
 
+    boolean requiresApproval() {
+        CatalogRequest request =
+                CatalogRequest.newBuilder().setGetActiveVersion(true).build();
+        return await(WireClient.of(client).callCatalog(request, TIMEOUT)).getRequiresApproval();
+    }
+
     long changeRules(CatalogRequest change) {
         return await(WireClient.of(client).callCatalog(change, TIMEOUT)).getVersion();
     }

@@ -90,22 +90,11 @@ final class Publisher {
             printDryRun(catalog, catalog.previewChange(request), output);
             return;
         }
-        if (isProposal || activationTime != null) {
+        if (isProposal || activationTime != null || catalog.requiresApproval()) {
             proposeChange(catalog, request, output);
-            return;
+        } else {
+            printVersion(catalog, sendConfirmed(catalog, request, output, catalog::changeRules), output, onPublished);
         }
-        long version;
-        try {
-            version = sendConfirmed(catalog, request, output, catalog::changeRules);
-        } catch (ShuntException refusal) {
-            if (refusal.getCode() != ErrorCode.PERMISSION_DENIED) {
-                throw refusal;
-            }
-            // The cause is require_approval, or a missing role, which the proposal reports too.
-            proposeChange(catalog, request, output);
-            return;
-        }
-        printVersion(catalog, version, output, onPublished);
     }
 
     /** A feed's daily import usually changes nothing, and then needs no approval. */

@@ -273,6 +273,14 @@ class ConsoleIT {
             browser.waitForText("#diff", "heavy");
             assertThat(browser.getText(":focus[aria-selected=true] td")).isEqualTo("1");
             browser.saveScreenshot("console-narrow-rules");
+
+            browser.click("nav a", "Proposals");
+            browser.waitForText("#proposal-list", "no such proposal");
+            assertThat(browser.evaluateScript(overflow)).isEqualTo(0L);
+            browser.click("nav a", "Audit");
+            browser.waitForText("#audit-events", MARKUP);
+            assertThat(browser.evaluateScript(overflow)).isEqualTo(0L);
+            browser.saveScreenshot("console-narrow-audit");
         } finally {
             browser.setViewportWidth(0);
         }

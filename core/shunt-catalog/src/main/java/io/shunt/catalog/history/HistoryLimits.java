@@ -25,6 +25,9 @@ public record HistoryLimits(long maxBytes) {
     /** Ratis cannot checksum a file of 2 GiB. */
     private static final long MAX_SNAPSHOT_BYTES = (2L << 30) - (16 << 20);
 
+    /** What the proposals and the audit trail can add to a snapshot. A restored history may use this space too. */
+    private static final long MAX_SECTION_BYTES = 96 << 20;
+
     public static HistoryLimits createForHeap(long maxHeapBytes) {
         return new HistoryLimits(Math.min(maxHeapBytes / 2, MAX_SNAPSHOT_BYTES));
     }
@@ -53,8 +56,9 @@ public record HistoryLimits(long maxBytes) {
                     ErrorCode.LIMIT_EXCEEDED,
                     "the catalog has the limit of %d versions; %s".formatted(maxVersionCount, advice));
         }
-        long reserveBytes = maxBytes / LIMIT_TO_RESERVE_RATIO;
-        long allowedBytes = isSmallAddition ? maxBytes : maxBytes - (isSmall ? reserveBytes / 2 : reserveBytes);
+        long limitBytes = Math.min(maxBytes, MAX_SNAPSHOT_BYTES - MAX_SECTION_BYTES);
+        long reserveBytes = limitBytes / LIMIT_TO_RESERVE_RATIO;
+        long allowedBytes = isSmallAddition ? limitBytes : limitBytes - (isSmall ? reserveBytes / 2 : reserveBytes);
         long byteCount = history.getByteCount() + estimateBytes(version);
         if (byteCount > allowedBytes) {
             throw new ShuntException(
