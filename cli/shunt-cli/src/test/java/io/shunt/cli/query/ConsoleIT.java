@@ -36,11 +36,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.Keys;
 
 /** The web console in a real browser. Each case leaves a screenshot in {@code target}. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleIT {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
@@ -148,7 +152,9 @@ class ConsoleIT {
         browser.saveScreenshot("console-rules");
     }
 
+    /** It runs last, because another case counts the cluster's queries. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void showsWhatMatchedAParcelAndCountsTheScansOfEachRule() throws IOException {
         String scan = """
                 {"station": "intake-0", "id": "2", "scanned_at": "%s", "parcel": "tusk", "shipper": "Qorvane", "description": "Ivory"}
