@@ -39,12 +39,16 @@ final class FlinkClient extends PeerAdapter {
     private record Attempt(Call call, TaskManagerLink link) {}
 
     private final boolean isTuned = JobLayout.fromEnvironment().isTuned();
+    private final long batchNanos = isTuned ? FlinkTuning.PARAMETERS.getNanos("batch_ms") : 0;
     private final long hedgeDelayNanos = FlinkTuning.PARAMETERS.getNanos("hedge_ms");
     private final double hedgeShare = FlinkTuning.PARAMETERS.getValue("hedge_percent") / 100.0;
     private final List<TaskManagerLink> links = new ArrayList<>();
     private final Set<Long> openRequestIds = new HashSet<>();
     private final Map<Long, Attempt> attemptById = new HashMap<>();
     private final RuleLog ruleLog;
+    /** The link whose packet is still gathering screens. */
+    private @Nullable TaskManagerLink batchLink;
+
     private double hedgeCredit;
     private long lastAttemptId;
 
@@ -94,11 +98,15 @@ final class FlinkClient extends PeerAdapter {
 
     private void sendAttempt(Call call) {
         long attemptId = ++lastAttemptId;
-        TaskManagerLink link = chooseLink(call, attemptId);
+        boolean isBatched = batchNanos > 0 && call.links().isEmpty();
+        TaskManagerLink link = isBatched ? openBatch(call, attemptId) : chooseLink(call, attemptId);
         if (link != null) {
             call.links().add(link);
             attemptById.put(attemptId, new Attempt(call, link));
-            link.sendScreen(call.request().toBuilder().setId(attemptId).build(), call.deadlineMillis());
+            link.writeScreen(call.request().toBuilder().setId(attemptId).build(), call.deadlineMillis());
+            if (!isBatched) {
+                link.flushScreens();
+            }
             loop.schedule(MICROSECONDS.toNanos(call.request().getTimeoutMicros()), () -> endAttempt(attemptId));
         }
         if (isTuned && call.links().size() < MAX_ATTEMPT_COUNT) {
@@ -109,6 +117,22 @@ final class FlinkClient extends PeerAdapter {
                 }
             });
         }
+    }
+
+    /** Returns the link of the open batch, which it starts if there is none. */
+    private @Nullable TaskManagerLink openBatch(Call call, long attemptId) {
+        if (batchLink != null) {
+            return batchLink;
+        }
+        TaskManagerLink link = chooseLink(call, attemptId);
+        if (link != null) {
+            batchLink = link;
+            loop.schedule(batchNanos, () -> {
+                batchLink = null;
+                link.flushScreens();
+            });
+        }
+        return link;
     }
 
     private @Nullable TaskManagerLink chooseLink(Call call, long attemptId) {

@@ -78,6 +78,11 @@ final class FlinkCluster {
         if (layout.isTuned()) {
             options.putAll(TUNED_OPTIONS);
         }
+        if (layout == JobLayout.CHAINED) {
+            // Clients avoid a silent task manager by themselves, and its loss affects no other chain.
+            options.put("heartbeat.interval", "2 s");
+            options.put("heartbeat.timeout", "6 s");
+        }
         if (layout == JobLayout.REBALANCED) {
             // The job is one failover region, which would otherwise wait for a lost task manager to return.
             options.put("jobmanager.scheduler", "adaptive");

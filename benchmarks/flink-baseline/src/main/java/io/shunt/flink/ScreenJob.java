@@ -1,5 +1,7 @@
 package io.shunt.flink;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.functions.RichMapFunction;
@@ -102,10 +104,24 @@ final class ScreenJob {
         }
     }
 
+    /** Gathers the responses to consecutive screens of one client, which usually arrived in one packet. */
     private static final class ResponseWriter implements SinkWriter<Screen> {
+        private static final int MAX_BATCH_SIZE = 16;
+
+        private final ScreenServer server = TaskResources.getInstance().server();
+        /** Only the single chain of a task manager is certain to answer the next queued screen. */
+        private final boolean mayBatch = JobLayout.fromEnvironment() == JobLayout.CHAINED
+                && TaskResources.getInstance().slotCount() == 1;
+
+        private List<Screen> responses = new ArrayList<>();
+
         @Override
         public void write(Screen screen, SinkWriter.Context context) {
-            TaskResources.getInstance().server().sendResponse(screen);
+            responses.add(screen);
+            if (!mayBatch || responses.size() == MAX_BATCH_SIZE || !server.hasNextScreenOf(screen.clientId())) {
+                server.sendResponses(responses);
+                responses = new ArrayList<>();
+            }
         }
 
         @Override

@@ -9,6 +9,7 @@ import io.shunt.node.config.Address;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.Sockets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,10 +68,22 @@ final class ScreenServer {
         return readerCount.get() > 0;
     }
 
-    void sendResponse(Screen screen) {
-        Channel channel = channelByClientId.get(screen.clientId());
+    /** Returns whether the next queued screen is from {@code clientId}. */
+    boolean hasNextScreenOf(long clientId) {
+        Screen next = screens.peek();
+        return next != null && next.clientId() == clientId;
+    }
+
+    /** Sends responses to one client in one packet, with one hand-off to the event loop. */
+    void sendResponses(List<Screen> responses) {
+        Channel channel = channelByClientId.get(responses.getFirst().clientId());
         if (channel != null) {
-            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(screen.message()));
+            loop.execute(() -> {
+                for (Screen response : responses) {
+                    var _ = channel.write(Unpooled.wrappedBuffer(response.message()));
+                }
+                channel.flush();
+            });
         }
     }
 

@@ -19,7 +19,6 @@ import io.shunt.node.server.EventLoops;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.metrics.Metrics;
@@ -93,7 +92,7 @@ final class ScreenStages {
         }
         try {
             int[] scores = throttle.callThrottled(() -> parseRequest(screen).getScreen().getScansList().stream()
-                    .mapToInt(payload -> scorer.score(ScanCodec.decode(payload)))
+                    .mapToInt(payload -> scorer.score(parsers.get().decode(payload)))
                     .toArray());
             return new Screen(screen.clientId(), screen.deadlineMillis(), screen.message(), scores);
         } catch (IllegalStateException _) {
@@ -125,8 +124,8 @@ final class ScreenStages {
         List<RowVerdict.Builder> rows = new ArrayList<>();
         for (ByteString payload : request.getScreen().getScansList()) {
             EncodedScan scan = parser.canonicalize(payload);
-            StandInScorer.burnRowCost(processor, joinCostNanos, parser.decode(scan.payload()));
             ScanFields fields = parser.locateFields(scan.payload());
+            StandInScorer.burnRowCost(processor, joinCostNanos, fields.getCostFactor());
             int score = scores[rows.size()];
             Match match = index.match(fields, new int[] {score});
             rows.add(PeerResults.createVerdict(scan.key(), fields)

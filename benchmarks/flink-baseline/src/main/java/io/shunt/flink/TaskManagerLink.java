@@ -50,10 +50,14 @@ final class TaskManagerLink {
         return (outstandingCount + 1) / FlinkCluster.getCores(member);
     }
 
-    void sendScreen(Request request, long deadlineMillis) {
+    /** The screen leaves with the next {@link #flushScreens}. */
+    void writeScreen(Request request, long deadlineMillis) {
         outstandingCount++;
-        var _ = channel.writeAndFlush(
-                channel.alloc().buffer().writeLong(deadlineMillis).writeBytes(request.toByteArray()));
+        var _ = channel.write(channel.alloc().buffer().writeLong(deadlineMillis).writeBytes(request.toByteArray()));
+    }
+
+    void flushScreens() {
+        channel.flush();
     }
 
     /** Under a rebalancing job, the task manager that answers need not be the one that received the screen. */

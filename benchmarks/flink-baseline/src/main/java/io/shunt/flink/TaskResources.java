@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What the operators of one task manager share. Flink creates operators by deserialization, so they look it up. */
-record TaskResources(ScreenServer server, ScreenStages stages, RuleLog ruleLog) {
+record TaskResources(ScreenServer server, ScreenStages stages, RuleLog ruleLog, int slotCount) {
     private static final CompletableFuture<TaskResources> INSTANCE = new CompletableFuture<>();
 
     static TaskResources create(
@@ -24,7 +24,7 @@ record TaskResources(ScreenServer server, ScreenStages stages, RuleLog ruleLog) 
         var stages = new ScreenStages(config, member, loop, metrics, faults);
         var server = new ScreenServer(loop, faults, () -> stages.getRuleVersion() > 0);
         server.bind(member.address());
-        INSTANCE.complete(new TaskResources(server, stages, ruleLog));
+        INSTANCE.complete(new TaskResources(server, stages, ruleLog, FlinkCluster.countSlots(member)));
         return getInstance();
     }
 

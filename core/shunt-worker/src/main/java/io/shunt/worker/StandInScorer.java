@@ -53,7 +53,7 @@ public final class StandInScorer implements Scorer {
         burnRowCost(processor, costNanos, costFactor == null ? 1 : costFactor);
     }
 
-    static void burnRowCost(ThreadOperations processor, long costNanos, double costFactor) {
+    public static void burnRowCost(ThreadOperations processor, long costNanos, double costFactor) {
         if (costNanos > 0) {
             processor.burn(Math.round(costNanos * costFactor));
         }
