@@ -112,7 +112,7 @@ final class ScanTerms {
         int previousSize = terms.size();
         if (!tryAddHsCode(
                 scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
-            for (String code : HsCodes.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version)) {
+            for (String code : HsCodeCache.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version)) {
                 addEvenPrefixes(/* leadingZeroCount= */ 0, code.getBytes(US_ASCII), 0, code.length(), terms);
             }
         }
