@@ -1,21 +1,34 @@
 package io.shunt.protocol;
 
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of a cluster's scorers. An operation returns one of its operands where it can, so the usual row allocates no set.
- *
- * @param indexes in the topology's scorer names, ascending
+ * Immutable.
  */
-public record ScorerSet(List<Integer> indexes) {
+public final class ScorerSet {
     public static final ScorerSet NONE = new ScorerSet(List.of());
 
-    public ScorerSet {
-        indexes = List.copyOf(indexes);
+    private final List<Integer> indexes;
+    /** The same indexes. Each row takes a dozen set operations, and a call on a list is not inlined. */
+    private final int[] indexArray;
+
+    /** {@code indexes} are in the topology's scorer names, ascending. */
+    public ScorerSet(List<Integer> indexes) {
+        this.indexes = List.copyOf(indexes);
+        indexArray = new int[indexes.size()];
+        for (int position = 0; position < indexArray.length; position++) {
+            indexArray[position] = indexes.get(position);
+        }
+    }
+
+    public List<Integer> indexes() {
+        return indexes;
     }
 
     public static ScorerSet of(int index) {
@@ -33,20 +46,20 @@ public record ScorerSet(List<Integer> indexes) {
     }
 
     public int size() {
-        return indexes.size();
+        return indexArray.length;
     }
 
     public boolean isEmpty() {
-        return indexes.isEmpty();
+        return indexArray.length == 0;
     }
 
     /** Returns the index of the scorer at {@code position} of this set. */
     public int get(int position) {
-        return indexes.get(position);
+        return indexArray[position];
     }
 
     public boolean contains(int index) {
-        return Collections.binarySearch(indexes, index) >= 0;
+        return Arrays.binarySearch(indexArray, index) >= 0;
     }
 
     public boolean containsAll(ScorerSet other) {
@@ -106,5 +119,20 @@ public record ScorerSet(List<Integer> indexes) {
         int[] maskedScores = scores.clone();
         indexes.forEach(index -> maskedScores[index] = Integer.MIN_VALUE);
         return maskedScores;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ScorerSet set && Arrays.equals(indexArray, set.indexArray);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(indexArray);
+    }
+
+    @Override
+    public String toString() {
+        return indexes.toString();
     }
 }
