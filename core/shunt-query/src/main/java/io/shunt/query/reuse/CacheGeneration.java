@@ -26,11 +26,15 @@ final class CacheGeneration {
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
     private final int[] slots;
+    /** A Bloom filter of the keys, with a byte for each slot. It stays in the processor's cache, which the slots do not. */
+    private final long[] keyFilter;
+
     private final int slotLength;
     private final int slotCount;
     private final long maxVerdictBytes;
     private final List<VersionedMatch> verdicts = new ArrayList<>();
     private final Map<VersionedMatch, Integer> referenceByVerdict = new HashMap<>();
+    private int lastReference = FREE;
     private int rowCount;
     private long verdictBytes;
 
@@ -39,6 +43,7 @@ final class CacheGeneration {
         this.slots = slots;
         this.slotLength = SCORES_OFFSET + scorerCount;
         this.slotCount = slots.length / slotLength;
+        this.keyFilter = new long[Math.ceilDiv(slotCount, Long.BYTES)];
         this.maxVerdictBytes = maxVerdictBytes;
     }
 
@@ -47,15 +52,18 @@ final class CacheGeneration {
         return 2 * (SCORES_OFFSET + scorerCount);
     }
 
-    /** Returns whether a further row with {@code scorerCount} scores fits. A third of the slots stay free. */
+    /** Returns whether a further row with {@code scorerCount} scores fits. 30% of the slots stay free. */
     boolean hasCapacity(int scorerCount) {
-        return 3L * (rowCount + 1) <= 2L * slotCount
+        return 10L * (rowCount + 1) <= 7L * slotCount
                 && verdictBytes < maxVerdictBytes
                 && SCORES_OFFSET + scorerCount <= slotLength;
     }
 
     @Nullable
     RowResult findResult(long keyHigh, long keyLow, int scorerCount) {
+        if ((~keyFilter[getFilterIndex(keyLow)] & getFilterBits(keyLow)) != 0) {
+            return null;
+        }
         int offset = findSlot(keyHigh, keyLow);
         int reference = slots[offset + VERDICT_OFFSET];
         return reference == FREE
@@ -74,12 +82,22 @@ final class CacheGeneration {
             return;
         }
         rowCount += reference == FREE ? 1 : 0;
+        keyFilter[getFilterIndex(keyLow)] |= getFilterBits(keyLow);
         slots[offset] = (int) keyHigh;
         slots[offset + 1] = (int) (keyHigh >>> Integer.SIZE);
         slots[offset + 2] = (int) keyLow;
         slots[offset + 3] = (int) (keyLow >>> Integer.SIZE);
         slots[offset + VERDICT_OFFSET] = result.verdict() == null ? NO_VERDICT : internVerdict(result.verdict());
         System.arraycopy(result.scores(), 0, slots, offset + SCORES_OFFSET, result.scores().length);
+    }
+
+    private int getFilterIndex(long keyLow) {
+        return (int) Math.unsignedMultiplyHigh(keyLow, keyFilter.length);
+    }
+
+    /** Each shift uses six of the low bits of {@code keyLow}, and the index uses its high bits. */
+    private static long getFilterBits(long keyLow) {
+        return 1L << keyLow | 1L << (keyLow >>> 6) | 1L << (keyLow >>> 12);
     }
 
     private static long getRuleVersion(@Nullable VersionedMatch verdict) {
@@ -100,7 +118,15 @@ final class CacheGeneration {
         return offset;
     }
 
+    /** Most rows are clear, so a comparison with the previous verdict usually spares the hash of its snapshot. */
     private int internVerdict(VersionedMatch verdict) {
+        if (lastReference == FREE || !verdicts.get(lastReference - FIRST_VERDICT).equals(verdict)) {
+            lastReference = findOrAddVerdict(verdict);
+        }
+        return lastReference;
+    }
+
+    private int findOrAddVerdict(VersionedMatch verdict) {
         Integer reference = referenceByVerdict.get(verdict);
         if (reference != null) {
             return reference;
@@ -129,6 +155,6 @@ final class CacheGeneration {
     }
 
     long getHeapBytes() {
-        return (long) Integer.BYTES * slots.length + verdictBytes;
+        return (long) Integer.BYTES * slots.length + (long) Long.BYTES * keyFilter.length + verdictBytes;
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * oldest generation is evicted whole, so no operation rehashes rows or maintains an order of use.
  */
 final class ResultCache {
-    /** An eviction removes this share of the rows, and a miss probes as many tables. */
+    /** An eviction removes this share of the rows, and a miss probes as many filters. */
     private static final int GENERATION_COUNT = 8;
 
     /** A coordinator with few rows takes little memory. Each further generation is 4 times as long, up to the limit. */
@@ -28,10 +28,10 @@ final class ResultCache {
     private final int maxLength;
     private final long maxVerdictBytes;
 
-    /** A quarter of {@code maxBytes} is for the distinct verdicts. */
+    /** A quarter of {@code maxBytes} is for the distinct verdicts. A key filter adds at most a twentieth to its slots. */
     ResultCache(long maxBytes) {
         maxVerdictBytes = Math.max(1, maxBytes / GENERATION_COUNT / 4);
-        maxLength = Math.toIntExact(3 * maxVerdictBytes / Integer.BYTES);
+        maxLength = Math.toIntExact(3 * maxVerdictBytes * 20 / 21 / Integer.BYTES);
     }
 
     /** Returns the row's result under the scorers of {@code snapshot}. Its verdict may have another rule version. */

@@ -1,5 +1,7 @@
 package io.shunt.query.execution.pipeline;
 
+import io.shunt.protocol.wire.KeyedScan;
+import java.util.List;
 import io.shunt.api.RowKey;
 import java.nio.LongBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,26 @@ public final class RowIndex {
     private Table[] tables = createTables(1);
 
     private int rowCount;
+    /** Only keeps {@link #prefetchSlots} from being optimized away. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     public RowIndex(RowArchive rows) {
         this.rows = rows;
+    }
+
+    /** Loads the slots of {@code scans} in one loop, in which their cache misses overlap. */
+    public void prefetchSlots(List<KeyedScan> scans) {
+        if (tables.length == 1) {
+            return;
+        }
+        long sum = 0;
+        for (KeyedScan scan : scans) {
+            int hash = (int) scan.getKeyHigh();
+            LongBuffer slots = getTable(hash).slots;
+            sum += slots.get(hash & (slots.capacity() - 1));
+        }
+        prefetchedSum += sum;
     }
 
     public @Nullable Row findRow(RowKey key) {

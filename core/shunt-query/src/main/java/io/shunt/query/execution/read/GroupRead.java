@@ -117,6 +117,7 @@ final class GroupRead {
     }
 
     private void addPage(Attempt attempt, ScanPage page, RowResults results, long nowNanos) {
+        rowIndex.prefetchSlots(page.getRowsList());
         for (int index = 0; index < page.getRowsCount(); index++) {
             KeyedScan keyedScan = page.getRows(index);
             var key = new RowKey(keyedScan.getKeyHigh(), keyedScan.getKeyLow());
