@@ -13,7 +13,10 @@ Both pass, as do their controls: the gateway answered again after 18 s, and the 
 
 **Cost.** A large write leaves its second silent coordinator later, by 2 s for 4 MB. For one scan, the extra wait stays within a few milliseconds.
 
-**Open.** The first copies are still sent, because the client cannot tell a slow link from a paused coordinator, and the transport cannot withdraw a frame.
+**The first copies** were still sent, because the client could not tell a slow link from a paused coordinator. The kernel can: on a slow link it keeps sending data, and a paused
+receiver closes its window. A large request is now not repeated while its frame is in the send buffer and `TCP_INFO` shows data sent within 500 ms. `TCP_NOTSENT_LOWAT` keeps the frame in that buffer.
+
+**Open.** Small requests on the same connection wait behind the frame.
 
 A second tester (a model) paused two of four replicas under screens of 7 kB that used 29% of a link. Each is resent on its own timer, so the resends filled the link, and two thirds of the screens failed.
 That predates this fix. Probing with one write for each station would avoid it, and was not tried. `StoreTest` has the expected failure.

@@ -34,6 +34,7 @@ abstract class RoutedCall<T> extends Call<T> {
     private @Nullable Failure lastRefusal;
     private long quietSinceNanos;
     private long hedgeDelayNanos;
+    private boolean isSending;
 
     RoutedCall(CallContext context, Request request, Deadline deadline, @Nullable String station) {
         super(context, deadline);
@@ -405,6 +406,10 @@ abstract class RoutedCall<T> extends Call<T> {
         long checkNanos = nanoTime() + getPingIntervalNanos();
         setTimer(Math.min(hedgeNanos, checkNanos), () -> {
             CoordinatorLink link = attempts.getLast().getLink();
+            if (mayBeInTransit(link)) {
+                scheduleHedge();
+                return;
+            }
             long heardAtNanos = Math.max(quietSinceNanos, link.getHeardAtNanos());
             if (hedgeNanos > checkNanos && !isPastTwoIntervals(heardAtNanos, getPingIntervalNanos())) {
                 link.refreshStatus(getPingIntervalNanos() / 2, nanoTime());
@@ -424,6 +429,16 @@ abstract class RoutedCall<T> extends Call<T> {
                 scheduleHedge();
             }
         });
+    }
+
+    /**
+     * Returns whether a large request is leaving on {@code link}, or was at the previous check, because its end is then still
+     * in the kernel's buffer. A copy would share the same slow link.
+     */
+    private boolean mayBeInTransit(CoordinatorLink link) {
+        boolean wasSending = isSending;
+        isSending = estimateTransferNanos() > MAX_JITTER_NANOS && link.getPeer().isSendingLargeMessage();
+        return isSending || wasSending;
     }
 
     /** A coordinator is asked after one interval, and has a second one to answer. */

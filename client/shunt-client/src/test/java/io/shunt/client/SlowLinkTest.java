@@ -6,7 +6,6 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -65,14 +64,28 @@ class SlowLinkTest {
     }
 
     @Test
-    void knownIssueLeavesCopiesOnTheLinkAfterAConfirmation() {
+    void leavesNoCopyOnTheLinkAfterAConfirmation() {
+        cluster.clientNode.setSendingLargeMessage(() -> !queuedCopies.isEmpty());
+
         var future = cluster.client.store(SCANS, Duration.ofSeconds(60));
         cluster.waitFor(future);
-        assertThat(future).isCompleted();
 
-        KnownIssue.expectFailure(
-                "queued copies",
-                () -> assertThat(queuedCopies.size()).as("queued copies").isZero());
+        assertThat(future).isCompleted();
+        assertThat(queuedCopies.size()).as("queued copies").isZero();
+    }
+
+    @Test
+    void sendsACopyOnceTheTransferHasStalled() {
+        cluster.setHandler(_ -> {});
+        cluster.clientNode.setSendingLargeMessage(() -> true);
+        var _ = cluster.client.screen(new ScreenRequest(SCANS, Duration.ofSeconds(60)));
+        cluster.runFor(20_000);
+        assertThat(cluster.exchanges.size()).isOne();
+
+        cluster.clientNode.setSendingLargeMessage(() -> false);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.exchanges.size()).isGreaterThan(1);
     }
 
     private void deliverCopy() {

@@ -23,6 +23,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    /** A transfer that sends nothing for this long has stalled. */
+    private static final Duration MAX_SEND_IDLE_TIME = Duration.ofMillis(500);
 
     /** A full read with at most this many frames belongs to a few large requests. */
     private static final int MAX_BULK_FRAME_COUNT = 4;
@@ -156,6 +160,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     @Override
     public boolean isWritable() {
         return !closed && sendBuffer.isWritable();
+    }
+
+    @Override
+    public boolean isSendingLargeMessage() {
+        if (!established || !sendBuffer.hasLargeFrame()) {
+            return false;
+        }
+        Duration idleTime = Sockets.measureSendIdleTime(requireNonNull(channel));
+        return idleTime != null && idleTime.compareTo(MAX_SEND_IDLE_TIME) < 0;
     }
 
     @Override

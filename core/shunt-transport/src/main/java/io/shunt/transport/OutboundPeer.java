@@ -101,6 +101,11 @@ final class OutboundPeer implements Peer, Connection.Owner {
     }
 
     @Override
+    public boolean isSendingLargeMessage() {
+        return connection != null && connection.isSendingLargeMessage();
+    }
+
+    @Override
     public Peer getPeer(Connection source) {
         return this;
     }
@@ -212,6 +217,9 @@ final class OutboundPeer implements Peer, Connection.Owner {
         }
         int loopIndex = LoopIds.getLoopIndex(peerId);
         var _ = Sockets.createBootstrap(network.loop(), channel -> {
+                    if (connector.isClient()) {
+                        Sockets.limitUnsentBytes(channel);
+                    }
                     if (loopIndex > 0) {
                         channel.pipeline().addLast(LoopPrefix.createWriter(loopIndex));
                     }

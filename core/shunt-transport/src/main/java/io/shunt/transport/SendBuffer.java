@@ -36,6 +36,10 @@ final class SendBuffer {
         return smallFrameBytes + largeFrameBytes < HIGH_WATER_BYTES && hasCapacityFor(0);
     }
 
+    boolean hasLargeFrame() {
+        return largeFrameBytes > 0;
+    }
+
     /** Returns false, and drops the frame, if a limit is reached. */
     boolean add(Frame frame) {
         int size = frame.getSize();

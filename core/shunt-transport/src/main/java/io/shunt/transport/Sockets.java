@@ -86,6 +86,13 @@ public final class Sockets {
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
     }
 
+    /** Keeps the rest of a large frame out of the kernel's buffer, where its progress would be invisible. */
+    static void limitUnsentBytes(Channel channel) {
+        if (channel.config() instanceof EpollSocketChannelConfig config) {
+            config.setTcpNotSentLowAt(Frame.MAX_SMALL_PAYLOAD_BYTES);
+        }
+    }
+
     /** Returns the time since the kernel last sent data, or null if it only retransmits, or the channel is closed or lacks epoll. */
     public static @Nullable Duration measureSendIdleTime(Channel channel) {
         if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {

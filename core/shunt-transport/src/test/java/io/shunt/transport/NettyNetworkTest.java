@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +85,30 @@ class NettyNetworkTest {
 
         assertThat(receiver.takeMessage().envelope().equals(envelope)).isTrue();
         waitUntil(() -> sender.getMetric("transport_send_buffer_bytes") == 0);
+    }
+
+    @Test
+    void reportsALargeMessageAsSendingUntilItsReceiverStalls() {
+        TestProcess sender = processes.startNode("a");
+        TestProcess receiver = processes.startNode("b");
+        link(sender, receiver, "b");
+        sender.send("b", createPing(1));
+        receiver.takeMessage();
+        BooleanSupplier isSending =
+                () -> sender.call(() -> sender.network.getPeer("b").isSendingLargeMessage());
+        assertThat(isSending.getAsBoolean()).isFalse();
+        var resumption = new CompletableFuture<Boolean>();
+        receiver.loop.execute(resumption::join);
+
+        try {
+            sender.send("b", createEnvelope(Limits.MAX_REQUEST_BYTES));
+            waitUntil(isSending);
+            waitUntil(() -> !isSending.getAsBoolean());
+
+            assertThat(sender.getMetric("transport_send_buffer_bytes")).isPositive();
+        } finally {
+            resumption.complete(true);
+        }
     }
 
     @Test

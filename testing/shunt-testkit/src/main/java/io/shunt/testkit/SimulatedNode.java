@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class SimulatedNode implements Network {
 
     private List<Component> components = List.of();
     private boolean poweredOff;
+    private BooleanSupplier isSendingLargeMessage = () -> false;
 
     SimulatedNode(SimulatedNetwork fabric, VirtualScheduler scheduler, String id, @Nullable ByteString tokenHash) {
         this.fabric = fabric;
@@ -147,6 +149,11 @@ public final class SimulatedNode implements Network {
         loop.finishEvent();
     }
 
+    /** Scripts {@link Peer#isSendingLargeMessage} for this node's outbound peers, because simulated links have no bandwidth. */
+    public void setSendingLargeMessage(BooleanSupplier isSending) {
+        isSendingLargeMessage = isSending;
+    }
+
     void dispatchDisconnect(Peer peer) {
         components.forEach(component -> component.onDisconnect(peer));
         loop.finishEvent();
@@ -175,6 +182,11 @@ public final class SimulatedNode implements Network {
         @Override
         public boolean isWritable() {
             return true;
+        }
+
+        @Override
+        public boolean isSendingLargeMessage() {
+            return isSendingLargeMessage.getAsBoolean();
         }
 
         @Override

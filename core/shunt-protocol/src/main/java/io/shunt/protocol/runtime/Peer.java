@@ -26,6 +26,11 @@ public interface Peer {
     /** Returns false while the send buffer is above its high-water mark. Bulk senders wait for true. */
     boolean isWritable();
 
+    /** Returns whether a large message has not left yet, but is making progress. That tells a slow link from a paused receiver. */
+    default boolean isSendingLargeMessage() {
+        return false;
+    }
+
     /**
      * Returns the {@linkplain ProtocolVersions protocol version} that the receiver of a message sent now understands. It can
      * change with each connection. The default is for a peer within this process.

@@ -120,7 +120,8 @@ final class CacheGeneration {
 
     /** Most rows are clear, so a comparison with the previous verdict usually spares the hash of its snapshot. */
     private int internVerdict(VersionedMatch verdict) {
-        if (lastReference == FREE || !verdicts.get(lastReference - FIRST_VERDICT).equals(verdict)) {
+        if (lastReference == FREE
+                || !verdicts.get(lastReference - FIRST_VERDICT).equals(verdict)) {
             lastReference = findOrAddVerdict(verdict);
         }
         return lastReference;

@@ -1,9 +1,9 @@
 package io.shunt.query.execution.pipeline;
 
-import io.shunt.protocol.wire.KeyedScan;
-import java.util.List;
 import io.shunt.api.RowKey;
+import io.shunt.protocol.wire.KeyedScan;
 import java.nio.LongBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds some of a query's rows by key. The tables of a large query are in the native memory of its archive. */
