@@ -10,3 +10,26 @@ One machine of 32 cores runs `peak-cell`, a tenth of the fleet, and leaves three
 3. What does a scan cost where every message crosses a network and TLS?
 
 805 nodes with their CPU limits need 56 machines of eight cores, and the load needs 8 of six.
+
+## First runs
+
+Commit 290e9aa3 on AMD EPYC virtual machines of several generations, with TLS, `cgroup` limits and their real round trip of 2 to 3 ms. One run each, with `larkspur-peak`'s faults moved to `peak-cell`'s times.
+The run at 160,000 lasted 110 s, with a scorer activation at 104 s. The others lasted 66 s, and ended before the crashes. None had a violation.
+
+| Scans/s | Reuse | Seed | Screens missed | Sweeps missed | `belt` p50, p99, ms | Engine µs for each scan | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 160,000 | On, 77% hit | 301 | 7,532 of 8,315,680 | 186 of 10,886 | 28, 86 | 390 | 6.6 |
+| 66,000 | Off | 302 | 475 of 1,978,853 | 556 of 6,614 | 52, 109 | 785 | 4.1 |
+| 40,000 | On, 78% hit | 303 | 5 of 1,198,453 | 43 of 6,620 | 28, 54 | 790 | 2.5 |
+
+**The guess that the host was the cell's limit was wrong.** These machines were about 55% busy, and the same seconds missed queries. At 160,000, a quiet second missed nothing, with a p99 of 45 ms.
+
+| Event | Screens | Sweeps |
+| --- | --- | --- |
+| The scorer activation | 4,245 | 86 |
+| The activation of 10,000 rules, during the slow rack | 1,166 | 58 |
+| The rest of the slow rack, whose [three coordinators](slow-coordinators.md) kept getting queries | 1,567 | 38 |
+| A dead and a paused catalog replica, and then a paused coordinator | 531 | 0 |
+| A change of 20 rules that reran sweeps; a pause soon after the substitute's | 23 | 4 |
+
+Without reuse, the join workers used only 80% of their limits and the intake nodes 34%, yet 8% of the sweeps missed, mostly by refusal. A sweep waits for the worst of 50 shards.
