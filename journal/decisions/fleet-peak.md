@@ -33,3 +33,7 @@ The run at 160,000 lasted 110 s, with a scorer activation at 104 s. The others l
 | A change of 20 rules that reran sweeps; a pause soon after the substitute's | 23 | 4 |
 
 Without reuse, the join workers used only 80% of their limits and the intake nodes 34%, yet 8% of the sweeps missed, mostly by refusal. A sweep waits for the worst of 50 shards.
+
+## Second runs
+
+The causes above have been worked on in the cell and the simulator, neither of which had shown all of them. What remains on the fleet? And does it keep its rates when a zone of 268 nodes vanishes, with 100 groups shrinking at once?
