@@ -32,7 +32,12 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns a caller that sends each request once, because the gateway's client fails over. */
     public Caller createCaller(NettyEventLoop loop) {
-        List<HttpEndpoint> route = List.of(new HttpEndpoint(loop, createAddress(server.getPort()), null, token));
+        return createCaller(loop, server.getPort(), token);
+    }
+
+    /** Returns such a caller of any gateway on this machine. */
+    public static Caller createCaller(NettyEventLoop loop, int port, String token) {
+        List<HttpEndpoint> route = List.of(new HttpEndpoint(loop, createAddress(port), null, token));
         return new HttpCaller(loop, () -> route);
     }
 
