@@ -35,4 +35,7 @@ One group's tables were generated with 20,000 rules of skewed frequency, and rea
 | A day: 33 million records in 196 tables, 329,000 matches | 576, 247, 204, 181 ms | 0.6 MB | 0 of 18,799 |
 | 3.4 million records, of which half match, so without summaries | 2.3 to 3.2 s | 0.7 MB | 0 of 19,998 |
 
+A cluster of eight processes on three cores then screened 1,688,000 scans of four stations through two coordinators, and a quarter as many again as resends. 30% matched, all still in segments.
+Three HTTP requests took 2.8 to 3.1 s, and both counts of about 338,000 were exact. After two replicas and a coordinator were killed, the counts were the same, with a gap for that coordinator.
+
 The first version merged the pages on the coordinator's event loop, which took 17 to 38 ms for one group. Pages now stay encoded until an executor merges them.
