@@ -17,13 +17,15 @@ final class GatedFeatures {
     private final Path clusterRoot;
     private final List<Feature> features;
 
-    GatedFeatures(Path clusterRoot) throws IOException {
+    GatedFeatures(Path clusterRoot, String scorerDigest) throws IOException {
         this.clusterRoot = clusterRoot;
         Path ruleFile = Files.writeString(clusterRoot.resolve("proposed.csv"), "id,action,keyword\nhorn,block,horn\n");
         features = List.of(
                 new Feature("rules import " + ruleFile + " --source=proposed --propose", "Created proposal 1"),
                 new Feature("rules proposals", "open"),
                 new Feature("rules statistics", "ivory"),
+                new Feature("sweep --from=1h --scorer-digest=" + scorerDigest, "block"),
+                new Feature("scorers publish " + clusterRoot.resolve("cluster.yaml"), scorerDigest + " is published"),
                 new Feature("token create expiring --role=monitor --expires=1d", "\n"),
                 new Feature("cluster set require_approval=true", "require_approval=true"),
                 new Feature("audit", "token_created"));

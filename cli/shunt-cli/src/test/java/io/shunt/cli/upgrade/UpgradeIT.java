@@ -62,6 +62,12 @@ class UpgradeIT {
             "",
             Conditions.builder().party("Quorvane International Ltd").build());
 
+    private static final Rule SCORE_RULE = new Rule(
+            "score",
+            Action.INSPECT,
+            "",
+            Conditions.builder().keyword("mercury").minScore(500).build());
+
     @TempDir
     private Path scratchDirectory;
 
@@ -107,8 +113,9 @@ class UpgradeIT {
         try (var previousClient = new PreviousClient(previous, directory);
                 ShuntClient client = directory.connectClient();
                 var traffic = new RecordedTraffic(loop, STATIONS, MATCHER_SHIPPER)) {
-            var features = new GatedFeatures(clusterRoot);
-            traffic.publishRules(previousClient::publishRules, List.of(MATCHER_RULE));
+            traffic.publishRules(previousClient::publishRules, List.of(MATCHER_RULE, SCORE_RULE));
+            var features = new GatedFeatures(
+                    clusterRoot, traffic.sweep(0, previousClient, startTime).scorerDigest());
             traffic.startQueries(1, previousClient);
             traffic.startQueries(2, Gateway.createCaller(loop, readGatewayPort(), directory.readToken()));
             traffic.startQueries(3, Caller.of(client));
