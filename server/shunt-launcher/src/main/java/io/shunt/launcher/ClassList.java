@@ -6,6 +6,7 @@ import io.shunt.node.server.NodeClasses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.InvokeDynamicEntry;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -35,7 +36,7 @@ final class ClassList {
 
     private ClassList() {}
 
-    /** Appends classes of {@code jar} to {@code listFile}, and every call site in them and in the listed collection classes. */
+    /** Appends classes of {@code jar} to {@code listFile}, and what they and the listed collection classes must link. */
     static void appendUnusedCode(Path listFile, Path jar) throws IOException {
         List<String> lines = new ArrayList<>(NodeClasses.listClassNames(
                 jar,
@@ -51,7 +52,7 @@ final class ClassList {
         try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, null)) {
             for (String name : linkedNames) {
                 try (InputStream input = loader.getResourceAsStream(name + ".class")) {
-                    String indexes = input == null ? "" : formatCallSiteIndexes(input.readAllBytes());
+                    String indexes = input == null ? "" : formatLinkedIndexes(input.readAllBytes());
                     if (!indexes.isEmpty()) {
                         lines.add("@cp " + name + " " + indexes);
                     }
@@ -61,11 +62,11 @@ final class ClassList {
         Files.write(listFile, lines, StandardOpenOption.APPEND);
     }
 
-    /** Returns the constant pool indexes of the lambdas and string concatenations. */
-    private static String formatCallSiteIndexes(byte[] classFile) {
+    /** Returns the constant pool indexes of the lambdas, string concatenations and class references. */
+    private static String formatLinkedIndexes(byte[] classFile) {
         return StreamSupport.stream(
                         ClassFile.of().parse(classFile).constantPool().spliterator(), false)
-                .filter(InvokeDynamicEntry.class::isInstance)
+                .filter(entry -> entry instanceof InvokeDynamicEntry || entry instanceof ClassEntry)
                 .map(entry -> Integer.toString(entry.index()))
                 .collect(joining(" "));
     }
