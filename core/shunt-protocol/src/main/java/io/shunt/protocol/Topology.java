@@ -87,6 +87,21 @@ public final class Topology {
                 .toList();
     }
 
+    /** Returns whether {@code other} has the same members and the same stations in each group, from which all routes follow. */
+    public boolean hasSameRoutes(Topology other) {
+        if (state.getGroupsCount() != other.state.getGroupsCount()) {
+            return false;
+        }
+        for (int index = 0; index < state.getGroupsCount(); index++) {
+            ReplicaGroup group = state.getGroups(index);
+            ReplicaGroup otherGroup = other.state.getGroups(index);
+            if (group.getId() != otherGroup.getId() || !group.getStationsList().equals(otherGroup.getStationsList())) {
+                return false;
+            }
+        }
+        return state.getMembersList().equals(other.state.getMembersList());
+    }
+
     public @Nullable ReplicaGroup findGroup(String station) {
         return groupByStation.get(station);
     }

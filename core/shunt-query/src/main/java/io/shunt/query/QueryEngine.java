@@ -99,6 +99,9 @@ public final class QueryEngine implements Component {
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private long statusNanos = Long.MIN_VALUE;
     private long topologyEpoch = -1;
+    /** The epoch in which the routes last changed. Clients need no later one. */
+    private long routesEpoch;
+
     private boolean draining;
     private boolean dispatchScheduled;
     private boolean defersInput;
@@ -174,8 +177,10 @@ public final class QueryEngine implements Component {
             topologyEpoch = topology.getEpoch();
             pins.onTopology(topology);
             batcher.onTopology(topology);
-            assignments.onTopology(topology);
-            health.setTopology(topology, assignments.getAssignment());
+            if (assignments.adoptTopology(topology)) {
+                routesEpoch = topologyEpoch;
+                health.setTopology(topology, assignments.getAssignment());
+            }
         }
     }
 
@@ -399,7 +404,7 @@ public final class QueryEngine implements Component {
                             || !hasPinned()
                             || queries.getDecisionRecorder().isOverloaded()
                             || (member != null && member.getDraining()))
-                    .setTopologyEpoch(topologyEpoch)
+                    .setTopologyEpoch(routesEpoch)
                     .setMovesVersion(getGroupMoves().getVersion())
                     .build();
         }

@@ -132,7 +132,7 @@ public final class NodeCommandLine {
     }
 
     /** Within one core, C2 would take the queries' CPU time, so it runs only before the node is ready. */
-    private static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsC2) {
+    static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsC2) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");

@@ -91,8 +91,13 @@ public final class AssignmentTracker {
         return loop.nanoTime() - polledAtNanos < 4 * getPollIntervalNanos() ? lastPoll : LoadPoll.getDefaultInstance();
     }
 
-    public void onTopology(Topology newTopology) {
+    /** Returns whether the routes may have changed. A client may know those of a skipped epoch, or earlier ones than the cluster file's. */
+    public boolean adoptTopology(Topology newTopology) {
+        boolean hasSameRoutes = topology.getEpoch() > 0 && newTopology.getEpoch() == topology.getEpoch() + 1 && newTopology.hasSameRoutes(topology);
         topology = newTopology;
+        if (hasSameRoutes) {
+            return false;
+        }
         assignment = new Assignment(topology.getState()).withMoves(assignment.getMoves());
         // The leading loops relay the pins, and the last ones may be spares.
         Map<String, Integer> newRankByLoopId = new HashMap<>();
@@ -101,6 +106,7 @@ public final class AssignmentTracker {
             rankByLoopId = newRankByLoopId;
             awaitPoll();
         }
+        return true;
     }
 
     /** Attributes one screen, store or read to the group of {@code station}. It ignores an unknown station. */

@@ -60,7 +60,7 @@ class AssignmentTrackerTest {
 
         @Override
         public void onTopology(Topology newTopology) {
-            tracker.onTopology(newTopology);
+            tracker.adoptTopology(newTopology);
         }
 
         @Override
