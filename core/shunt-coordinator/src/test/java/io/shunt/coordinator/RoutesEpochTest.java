@@ -18,7 +18,8 @@ class RoutesEpochTest {
 
     @BeforeEach
     void adoptFirstEpoch() {
-        assertThat(readReportedEpoch(cluster.topology.getState().toBuilder().setEpoch(FIRST_EPOCH))).isEqualTo(FIRST_EPOCH);
+        assertThat(readReportedEpoch(cluster.topology.getState().toBuilder().setEpoch(FIRST_EPOCH)))
+                .isEqualTo(FIRST_EPOCH);
     }
 
     @Test

@@ -36,8 +36,14 @@ class AotCacheTest {
             command.addAll(NodeCommandLine.COMMON_FLAGS);
             command.addAll(compilerFlags);
             command.addAll(List.of(
-                    "-XX:AOTCache=" + cache, "-Xlog:class+load", "-cp", jar.toString(), LambdaProgram.class.getName(), "x"));
-            Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+                    "-XX:AOTCache=" + cache,
+                    "-Xlog:class+load",
+                    "-cp",
+                    jar.toString(),
+                    LambdaProgram.class.getName(),
+                    "x"));
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
 
             assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)
                             .lines()

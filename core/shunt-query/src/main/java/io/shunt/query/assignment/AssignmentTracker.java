@@ -93,7 +93,9 @@ public final class AssignmentTracker {
 
     /** Returns whether the routes may have changed. A client may know those of a skipped epoch, or earlier ones than the cluster file's. */
     public boolean adoptTopology(Topology newTopology) {
-        boolean hasSameRoutes = topology.getEpoch() > 0 && newTopology.getEpoch() == topology.getEpoch() + 1 && newTopology.hasSameRoutes(topology);
+        boolean hasSameRoutes = topology.getEpoch() > 0
+                && newTopology.getEpoch() == topology.getEpoch() + 1
+                && newTopology.hasSameRoutes(topology);
         topology = newTopology;
         if (hasSameRoutes) {
             return false;

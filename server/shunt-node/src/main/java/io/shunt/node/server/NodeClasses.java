@@ -16,6 +16,7 @@ public final class NodeClasses {
     /** Prefixes of internal names. */
     public static final List<String> PREFIXES = List.of(
             "io/shunt/",
+            "io/netty/buffer/ByteBufOutputStream",
             "io/netty/channel/AbstractChannel",
             "io/netty/channel/ChannelOutboundBuffer",
             "io/netty/channel/StacklessClosedChannelException");

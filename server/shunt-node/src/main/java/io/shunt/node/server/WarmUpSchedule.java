@@ -41,6 +41,7 @@ final class WarmUpSchedule {
     private final Executor executor;
     private volatile State state = State.FINISHED;
     private long startNanos;
+    private long workItemCount;
 
     WarmUpSchedule(Actions actions) {
         this(
@@ -68,9 +69,15 @@ final class WarmUpSchedule {
             state = State.AWAITING_TRAFFIC;
             startNanos = nowNanos + READINESS_TIMEOUT_NANOS;
         }
-        if (state != State.FINISHED && countWorkItems.getAsLong() >= MIN_WORK_ITEM_COUNT) {
+        long previousCount = workItemCount;
+        workItemCount = state == State.FINISHED ? previousCount : countWorkItems.getAsLong();
+        if (state != State.FINISHED && workItemCount >= MIN_WORK_ITEM_COUNT) {
             state = State.FINISHED;
             actions.cancelRounds();
+        } else if (state == State.AWAITING_TRAFFIC
+                && workItemCount > Math.max(previousCount, MIN_WORK_ITEM_COUNT / 10)) {
+            // A cold node gets little work because it is slow, and the rounds would slow it further.
+            startNanos = nowNanos + IDLE_TIMEOUT_NANOS;
         } else if (state == State.AWAITING_TRAFFIC && nowNanos - startNanos >= 0) {
             state = State.RUNNING;
             executor.execute(this::runDeferredRounds);

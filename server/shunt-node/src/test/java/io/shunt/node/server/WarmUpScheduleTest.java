@@ -52,6 +52,18 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
         assertThat(calls).containsExactly("prepare", "cancel");
     }
 
+    @Test
+    void startsNoRoundsWhileALittleTrafficContinues() throws IOException {
+        pollAt(0, true, 0);
+        pollAt(4, true, 50);
+        pollAt(8, true, 100);
+        pollAt(12, true, 100);
+        assertThat(tasks).isEmpty();
+
+        pollAt(13, true, 100);
+        assertThat(tasks).hasSize(1);
+    }
+
     private boolean pollAt(int seconds, boolean isReady, long workItemCount) throws IOException {
         return schedule.pollIsFinished(isReady, () -> workItemCount, SECONDS.toNanos(seconds));
     }
