@@ -110,3 +110,35 @@ tests:
       - {eval_time: 1455m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntTokenExpiring"}', value: 1}]}
       - {eval_time: 1501m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntApprovalTurnedOff"}', value: 1}]}
       - {eval_time: 2945m, expr: *firing}
+
+  - name: A decision backlog raises a ticket only once it has lasted five minutes
+    interval: 1m
+    input_series:
+      - {series: 'shunt_decision_log_backlog_bytes{node="coordinator-0"}', values: 0x5 900x2 0x5 900x10 0x5}
+    promql_expr_test:
+      - {eval_time: 8m, expr: *firing}
+      - {eval_time: 21m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionLogBehind"}', value: 1}]}
+      - {eval_time: 27m, expr: *firing}
+
+  - name: The gap of each crash raises a ticket for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'shunt_decision_log_last_gap_seconds{node="coordinator-0"}', values: _x5 290x24 1790x20}
+      - {series: 'shunt_decision_log_last_gap_seconds{node="coordinator-1"}', values: 0x50}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing}
+      - {eval_time: 6m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionsNotLogged"}', value: 1}]}
+      - {eval_time: 20m, expr: *firing}
+      - {eval_time: 32m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionsNotLogged"}', value: 1}]}
+      - {eval_time: 45m, expr: *firing}
+
+  - name: A consumer pages a quarter of the retention after it has stopped, although its coordinator has restarted
+    interval: 1m
+    input_series:
+      - {series: shunt_retention_seconds, values: 3600x40}
+      - {series: 'shunt_decision_feed_position_seconds{consumer="archive",partition="0/1",node="coordinator-0"}', values: 0+60x10 stale}
+      - {series: 'shunt_decision_feed_position_seconds{consumer="archive",partition="0/1",node="coordinator-1"}', values: _x30 1800+60x10}
+    promql_expr_test:
+      - {eval_time: 24m, expr: *firing}
+      - {eval_time: 27m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionFeedBehind"}', value: 1}]}
+      - {eval_time: 32m, expr: *firing}

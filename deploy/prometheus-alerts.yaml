@@ -100,7 +100,9 @@ groups:
           summary: "No replica group confirms the decision records of {{ $labels.node }}. Its queries fail once its spool is full."
 
       - alert: ShuntDecisionsNotLogged
-        expr: shunt_decision_log_gaps_total > 0 unless shunt_decision_log_gaps_total == shunt_decision_log_gaps_total offset 10m
+        expr: >-
+          shunt_decision_log_last_gap_seconds > 0
+          unless shunt_decision_log_last_gap_seconds == shunt_decision_log_last_gap_seconds offset 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} has reported a gap in its decision records, after a crash or the loss of files."

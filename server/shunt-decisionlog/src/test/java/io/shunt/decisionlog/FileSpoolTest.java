@@ -1,5 +1,9 @@
 package io.shunt.decisionlog;
 
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionHistory;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static io.shunt.decisionlog.TestCluster.listParcels;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,12 +35,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FileSpoolTest {
     private final TestCluster cluster = new TestCluster(1);
     private Path dataDirectory;
+    private SpoolDirectory spoolDirectory;
 
     @BeforeEach
     void startCoordinator(@TempDir Path directory) {
         dataDirectory = directory;
-        cluster.spoolFactory = (loop, executor) ->
-                new SpoolDirectory(dataDirectory, 1 << 20, false, loop.wallTimeMillis()).openSpool(loop, executor);
+        cluster.spoolFactory = (loop, executor) -> {
+            spoolDirectory = new SpoolDirectory(dataDirectory, 1 << 20, false, loop.wallTimeMillis());
+            return spoolDirectory.openSpool(loop, executor);
+        };
         cluster.startCoordinator();
     }
 
@@ -82,6 +89,7 @@ class FileSpoolTest {
         assertThat(cluster.startCoordinator().readFeed(null).gaps())
                 .singleElement()
                 .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(1), time));
+        assertThat((long) cluster.getMetric("decision_log_last_gap_seconds{loop=\"0\"}")).isEqualTo(time.getEpochSecond());
     }
 
     @ParameterizedTest
@@ -122,14 +130,139 @@ class FileSpoolTest {
         assertLostAndCovered(cluster.startCoordinator().readFeed(null), time);
     }
 
+    /** The first loop goes on confirming records and saving the marker. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversOrCoversTheVerdictOfALoopThatStalledBeforeACrash(boolean losesFiles) throws IOException {
+        TestCluster.OtherLoop other = cluster.startOtherLoop(spoolDirectory);
+        cluster.runFor(Duration.ofSeconds(12));
+        Instant time = cluster.getTime();
+        assertThat(other.log().tryRecordNow(createScreen(1))).isTrue();
+        other.node().getLoop().pause();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.recordScreen("later");
+        cluster.runFor(Duration.ofSeconds(25));
+        other.node().crash();
+        if (losesFiles) {
+            deleteFiles();
+        }
+
+        DecisionPage feed = cluster.startCoordinator().readFeed(null);
+
+        assertThat(listParcels(feed.decisions())).isEqualTo(losesFiles ? List.of("later") : List.of("later", "P0"));
+        assertThat(feed.gaps()).singleElement().matches(gap -> gap.from() != null && covers(gap, time));
+    }
+
+    /** The groups are down in every second round, so that both loops rotate, sync and replay files. */
+    @Test
+    void keepsTheVerdictsOfTwoLoopsThroughOutagesAndACleanStop() {
+        TestCluster.OtherLoop other = cluster.startOtherLoop(spoolDirectory);
+        List<String> parcels = new ArrayList<>();
+        for (int round = 0; round < 8; round++) {
+            if (round % 2 == 1) {
+                cluster.crashIntakes(0, 1, 2, 3);
+            } else {
+                cluster.restartIntakes(0, 1, 2, 3);
+            }
+            for (int count = 0; count < 17; count++) {
+                parcels.add("P" + parcels.size());
+                Decisions screen = cluster.createDecisions(
+                        Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, parcels.getLast())), Match.CLEAR);
+                assertThat((count % 2 == 0 ? cluster.log : other.log()).tryRecordNow(screen)).isTrue();
+                cluster.runFor(Duration.ofMillis(300));
+            }
+        }
+        cluster.stopLoop(other.node(), other.log());
+        cluster.stopCoordinator();
+        cluster.restartIntakes(0, 1, 2, 3);
+
+        DecisionPage feed = cluster.startCoordinator().readFeed(null);
+
+        assertThat(listParcels(feed.decisions())).hasSameElementsAs(parcels);
+        assertThat(feed.gaps()).isEmpty();
+    }
+
+    @Test
+    void stopIsCleanOnlyIfEveryLoopHasClosed() {
+        TestCluster.OtherLoop other = cluster.startOtherLoop(spoolDirectory);
+        cluster.stopCoordinator();
+        other.node().crash();
+
+        assertThat(cluster.startCoordinator().readFeed(null).gaps()).hasSize(1);
+    }
+
+    @Test
+    void recoversTheVerdictsOfSeveralRunsThatNoGroupConfirmed() {
+        cluster.crashIntakes(0, 1, 2, 3);
+        List<Instant> times = new ArrayList<>();
+        for (int run = 0; run < 4; run++) {
+            times.add(cluster.getTime().truncatedTo(ChronoUnit.MILLIS));
+            cluster.recordScreen("P");
+            cluster.runFor(Duration.ofSeconds(run));
+            cluster.startCoordinator();
+        }
+        cluster.restartIntakes(0, 1, 2, 3);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.findParcel("P").decisions()).extracting(Decision::at).isEqualTo(times);
+        assertThat(cluster.findParcel("P", times.getLast()).decisions()).hasSize(1);
+    }
+
+    /** The second crash is before, during or after the write of the recovered records, or the deletion of their file. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 190, 192, 194, 196, 198, 200, 1_000, 3_000})
+    void recoversEachVerdictOnceAfterACrashDuringItsCopy(int delayMillis) throws IOException {
+        assertThat(cluster.log.tryRecordNow(createScreen(5))).isTrue();
+        cluster.startCoordinator().runFor(Duration.ofMillis(delayMillis));
+
+        DecisionPage feed = cluster.startCoordinator().readFeed(null);
+
+        assertThat(feed.decisions().stream().map(Decision::decisionId).distinct()).hasSize(5);
+        for (int index = 0; index < 5; index++) {
+            assertThat(cluster.findParcel("P" + index).decisions()).hasSize(1);
+        }
+        assertThat(OfflineSearch.findByParcel(List.of(dataDirectory), "P0", null).decisions()).isEmpty();
+    }
+
+    @Test
+    void reportsEachDamagedByteAndNeverShipsAnAlteredRecord() throws IOException {
+        cluster.crashIntakes(0, 1, 2, 3);
+        Instant time = cluster.getTime();
+        cluster.recordScreen("P");
+        cluster.recordScreen("P");
+        List<Decision> expected = cluster.findParcel("P").decisions();
+        cluster.stopCoordinator();
+        Path marker = findMarker();
+        Path file = listFiles().stream()
+                .min(Comparator.comparingLong(path -> path.toFile().length()))
+                .orElseThrow();
+        byte[] content = Files.readAllBytes(file);
+        assertThat(expected).hasSize(2);
+
+        for (int offset = 0; offset < content.length; offset++) {
+            Path copy = dataDirectory.resolve("copy-" + offset);
+            byte[] damaged = content.clone();
+            damaged[offset] ^= (byte) (1 << offset % Byte.SIZE);
+            Files.write(Files.createDirectories(copy.resolve(SpoolDirectory.NAME)).resolve(file.getFileName()), damaged);
+            Files.copy(marker, copy.resolve(marker.getFileName()));
+            var restarted = new TestCluster(1);
+            restarted.runFor(Duration.between(restarted.getTime(), cluster.getTime()));
+            restarted.spoolFactory = (loop, executor) ->
+                    new SpoolDirectory(copy, 1 << 16, false, loop.wallTimeMillis()).openSpool(loop, executor);
+
+            DecisionPage feed = restarted.startCoordinator().readFeed(DecisionFeedRequest.fromStart(), restarted.getTime().plusSeconds(2));
+
+            assertThat(feed.decisions()).as("offset=%d", offset).isEqualTo(expected.subList(0, 2 * offset / content.length));
+            assertThat(feed.gaps()).as("offset=%d", offset).singleElement().matches(gap -> covers(gap, time));
+        }
+    }
+
     @Test
     void gapOutlastsAStopBeforeItIsReplicated() throws IOException {
         cluster.crashIntakes(0, 1, 2, 3);
         Instant time = cluster.getTime();
         cluster.recordScreen("P");
-        for (Path file : listFiles()) {
-            Files.delete(file);
-        }
+        deleteFiles();
         cluster.startCoordinator().runFor(Duration.ofSeconds(30));
         cluster.stopCoordinator();
         cluster.restartIntakes(0, 1, 2, 3);
@@ -227,6 +360,22 @@ class FileSpoolTest {
         return cluster.createDecisions(Decisions.QueryType.SCREEN, scans, Match.CLEAR);
     }
 
+    private Path findMarker() throws IOException {
+        try (Stream<Path> files = Files.list(dataDirectory)) {
+            return files.filter(Files::isRegularFile).findFirst().orElseThrow();
+        }
+    }
+
+    private void deleteFiles() throws IOException {
+        for (Path file : listFiles()) {
+            Files.delete(file);
+        }
+    }
+
+    private static boolean covers(DecisionHistory.Gap gap, Instant time) {
+        return (gap.from() == null || !gap.from().isAfter(time)) && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS));
+    }
+
     private List<Path> listFiles() throws IOException {
         try (Stream<Path> files = Files.list(dataDirectory.resolve(SpoolDirectory.NAME))) {
             return files.toList();
@@ -235,8 +384,6 @@ class FileSpoolTest {
 
     private static void assertLostAndCovered(DecisionPage feed, Instant time) {
         assertThat(feed.decisions()).isEmpty();
-        assertThat(feed.gaps())
-                .anyMatch(gap -> (gap.from() == null || !gap.from().isAfter(time))
-                        && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS)));
+        assertThat(feed.gaps()).anyMatch(gap -> covers(gap, time));
     }
 }

@@ -1,5 +1,7 @@
 package io.shunt.decisionlog;
 
+import io.shunt.protocol.runtime.LoopIds;
+import io.shunt.decisionlog.spool.SpoolDirectory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +73,9 @@ final class TestCluster {
     interface SpoolFactory {
         Spool openSpool(EventLoop loop, BackgroundExecutor executor) throws IOException;
     }
+
+    /** A further event loop of the coordinator's process. */
+    record OtherLoop(SimulatedNode node, DecisionLog log) {}
 
     private record Intake(SimulatedNode node, MemoryDisk disk, ScanReplica replica) {}
 
@@ -167,11 +172,26 @@ final class TestCluster {
         return this;
     }
 
+    OtherLoop startOtherLoop(SpoolDirectory directory) {
+        SimulatedNode node = network.addNode(LoopIds.formatLoopId(COORDINATOR_ID, 1));
+        var otherWriter = new QuorumWriter(node.getContext(), node.getLoop()::execute);
+        var clock = new FeedClock(node.getLoop());
+        Spool spool = directory.openSpool(node.getLoop(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
+        var otherLog = new DecisionLog(node.getContext(), spool, otherWriter, clock, onPinned -> onPinned.accept(ruleVersion));
+        node.start(topology, otherWriter, clock, otherLog);
+        runFor(Duration.ofMillis(10));
+        return new OtherLoop(node, otherLog);
+    }
+
     void stopCoordinator() {
+        stopLoop(coordinator, log);
+    }
+
+    void stopLoop(SimulatedNode node, DecisionLog loopLog) {
         var isClosed = new CompletableFuture<Boolean>();
-        log.drain(() -> log.close(() -> isClosed.complete(true)));
+        loopLog.drain(() -> loopLog.close(() -> isClosed.complete(true)));
         await(isClosed);
-        coordinator.crash();
+        node.crash();
     }
 
     void startIntake(int index, MemoryDisk disk) {

@@ -1,5 +1,8 @@
 package io.shunt.cli.rules;
 
+import io.shunt.node.config.MemberConfig;
+import io.shunt.protocol.wire.NodeRole;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -290,6 +293,26 @@ class RulesCommandIT {
         assertFails(CLUSTER.run("decisions", "LOG-2"), "no record of parcel=LOG-2");
         String parcel = "@" + directory.resolve("rules.txt");
         assertFails(CLUSTER.run("decisions", parcel), "no record of parcel=" + parcel);
+    }
+
+    @Test
+    void findsAVerdictThatOnlyItsCoordinatorsSpoolHas() throws Exception {
+        List<String> intakeIds = CLUSTER.getDirectory().getConfig().members().stream()
+                .filter(member -> member.role() == NodeRole.INTAKE)
+                .map(MemberConfig::id)
+                .toList();
+        CLUSTER.getProcesses().kill(intakeIds);
+        try {
+            CLUSTER.getClient()
+                    .screen(new ScreenRequest(List.of(createScan("LOG-3", "MULLER 100 GmbH")), Duration.ofSeconds(3)))
+                    .join();
+
+            String dataDirectory = CLUSTER.getDirectory().getDataDirectory("coordinator-0").toString();
+            assertThat(assertSucceeds(TestCluster.runCommand("decisions", "LOG-3", "--log", dataDirectory)))
+                    .contains("block (r100)");
+        } finally {
+            CLUSTER.start(intakeIds.toArray(String[]::new));
+        }
     }
 
     private static String exportRules(String format) throws IOException, InterruptedException {
