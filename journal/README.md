@@ -60,6 +60,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Ratis 3.3.1 against the Raft paper](decisions/ratis-review.md)
 - [Real machines](decisions/real-machines.md)
 - [Recall](decisions/recall.md)
+- [Recall jobs](decisions/recall-jobs.md)
 - [Rolling restart](decisions/rolling-restart.md)
 - [The roofline of `larkspur`](decisions/roofline.md)
 - [Distributing and activating rule versions](decisions/rule-distribution.md)

@@ -17,6 +17,7 @@ import io.shunt.cli.demo.DemoCommand;
 import io.shunt.cli.history.ParcelCommand;
 import io.shunt.cli.query.GatewayCommand;
 import io.shunt.cli.query.RecallCommand;
+import io.shunt.cli.query.RecallsCommand;
 import io.shunt.cli.query.ScreenCommand;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.cli.query.SweepCommand;
@@ -58,6 +59,7 @@ public final class ShuntCommand {
             ScreenCommand.class,
             SweepCommand.class,
             RecallCommand.class,
+            RecallsCommand.class,
             GatewayCommand.class,
             NodeCommand.class,
             StationCommand.class,

@@ -51,6 +51,13 @@ public final class Limits {
     /** The published versions of the scorers. Every worker keeps each of them loaded. */
     public static final int MAX_PUBLISHED_SCORER_VERSION_COUNT = 4;
 
+    public static final int MAX_RUNNING_RECALL_JOBS = 8;
+
+    /** A job that lists more rows, or more bytes of rows, fails. */
+    public static final long MAX_RECALL_JOB_ROWS = 10_000_000;
+
+    public static final long MAX_RECALL_JOB_BYTES = 1L << 30;
+
     private Limits() {}
 
     /** Returns whether deleting {@code deletedCount} of {@code ruleCount} rules needs confirmation. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey if present, a repeat of the change returns its original version
  * @param allowMassDelete confirms what {@link Limits#isMassDeletion} refuses in an {@link Edit}, and {@link Limits#isMassOmission}
  *     in the other kinds
+ * @param recall whether the change starts a {@linkplain RecallJob#formatIdOfChange recall job} for its effect
  */
 public record RuleChange(
         List<Rule> upsert,
@@ -19,7 +20,8 @@ public record RuleChange(
         String comment,
         @Nullable Long baseVersion,
         @Nullable String idempotencyKey,
-        boolean allowMassDelete) {
+        boolean allowMassDelete,
+        boolean recall) {
 
     /** How the catalog derives the new version's rules. */
     public sealed interface Kind {}
@@ -42,6 +44,18 @@ public record RuleChange(
 
     /** Restores all rules of {@code version}. It needs {@code baseVersion} to undo more than the newest version. */
     public record Rollback(long version) implements Kind {}
+
+    /** Creates a change that starts no recall job. */
+    public RuleChange(
+            List<Rule> upsert,
+            List<String> delete,
+            Kind kind,
+            String comment,
+            @Nullable Long baseVersion,
+            @Nullable String idempotencyKey,
+            boolean allowMassDelete) {
+        this(upsert, delete, kind, comment, baseVersion, idempotencyKey, allowMassDelete, false);
+    }
 
     /** Creates an {@link Edit}, or with {@code replaceAll} a {@link Replacement} of the rules that have no source. */
     public RuleChange(
@@ -89,19 +103,23 @@ public record RuleChange(
     }
 
     public RuleChange withComment(String newComment) {
-        return new RuleChange(upsert, delete, kind, newComment, baseVersion, idempotencyKey, allowMassDelete);
+        return new RuleChange(upsert, delete, kind, newComment, baseVersion, idempotencyKey, allowMassDelete, recall);
     }
 
     public RuleChange withBaseVersion(@Nullable Long newBaseVersion) {
-        return new RuleChange(upsert, delete, kind, comment, newBaseVersion, idempotencyKey, allowMassDelete);
+        return new RuleChange(upsert, delete, kind, comment, newBaseVersion, idempotencyKey, allowMassDelete, recall);
     }
 
     public RuleChange withIdempotencyKey(@Nullable String newIdempotencyKey) {
-        return new RuleChange(upsert, delete, kind, comment, baseVersion, newIdempotencyKey, allowMassDelete);
+        return new RuleChange(upsert, delete, kind, comment, baseVersion, newIdempotencyKey, allowMassDelete, recall);
     }
 
     public RuleChange withAllowMassDelete(boolean newAllowMassDelete) {
-        return new RuleChange(upsert, delete, kind, comment, baseVersion, idempotencyKey, newAllowMassDelete);
+        return new RuleChange(upsert, delete, kind, comment, baseVersion, idempotencyKey, newAllowMassDelete, recall);
+    }
+
+    public RuleChange withRecall(boolean newRecall) {
+        return new RuleChange(upsert, delete, kind, comment, baseVersion, idempotencyKey, allowMassDelete, newRecall);
     }
 
     private static RuleChange createChange(List<Rule> upsert, Kind kind) {

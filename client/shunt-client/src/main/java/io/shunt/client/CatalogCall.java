@@ -42,7 +42,9 @@ final class CatalogCall extends OrderedCall<CatalogResponse> {
 
     @Override
     boolean isIdempotent() {
-        return !isWrite() || CatalogCodec.findIdempotencyKey(catalogRequest) != null;
+        return !isWrite()
+                || CatalogCodec.findIdempotencyKey(catalogRequest) != null
+                || catalogRequest.hasChangeRecallJob();
     }
 
     /** Another change can make this one valid before an earlier, delayed attempt reaches the catalog. */

@@ -350,6 +350,11 @@ public final class ShuntClient implements AutoCloseable {
         return new ProposalClient(this, engine);
     }
 
+    /** Returns the calls for recall jobs, which share this client's connections. */
+    public RecallJobs getRecallJobs() {
+        return new RecallJobs(engine);
+    }
+
     /** Returns the operator's calls, which share this client's connections. */
     public ClusterAdmin getAdmin() {
         return new ClusterAdmin(engine);

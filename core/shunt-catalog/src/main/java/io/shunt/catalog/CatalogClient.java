@@ -27,6 +27,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ForwardedReply;
+import io.shunt.protocol.wire.RecallJobChange;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.Collections;
@@ -127,6 +128,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
                     LIST_PROPOSALS,
                     GET_PROPOSAL -> List.of(TokenRole.ANALYST);
             case GET_RULES, GET_HISTORY, GET_DELTA, GET_AUDIT -> List.of(TokenRole.ANALYST, TokenRole.OPERATOR);
+            case CHANGE_RECALL_JOB ->
+                request.getChangeRecallJob().hasStart()
+                                || request.getChangeRecallJob().hasCancel()
+                        ? List.of(TokenRole.CONTROLLER)
+                        : List.of();
             case GET_ACTIVE_VERSION -> grant.getRolesList();
             default -> List.of(TokenRole.OPERATOR);
         };
@@ -145,6 +151,13 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         } else {
             requireNonNull(forwarder).forward(request, grant, timeoutNanos, () -> false, onResponse);
         }
+    }
+
+    /** Sends this coordinator's own change of a recall job. */
+    public void changeRecallJob(RecallJobChange change, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
+        CatalogRequest request =
+                CatalogRequest.newBuilder().setChangeRecallJob(change).build();
+        var _ = requireNonNull(forwarder).forward(request, null, timeoutNanos, () -> false, onResponse);
     }
 
     @Override

@@ -36,6 +36,8 @@ import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.RecallJobChange;
+import io.shunt.protocol.wire.RecallJobRecord;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TopologyChangeRecord;
@@ -135,6 +137,7 @@ final class RequestEvaluator {
                         PUBLISH_SCORERS,
                         REMOVE_SCORERS,
                         ACTIVATE_SCORERS -> changeTopology(state, request);
+                case CHANGE_RECALL_JOB -> changeRecallJob(state, request);
                 case GET_ACTIVE_VERSION, KIND_NOT_SET ->
                     throw ShuntException.invalidArgument("unknown catalog request kind");
             };
@@ -189,6 +192,12 @@ final class RequestEvaluator {
     private Decision publishVersion(CatalogState state, Request request, CatalogCommand evaluated) {
         CatalogCommand.Builder command = evaluated.toBuilder();
         StoredVersion version = command.getVersions(0);
+        if (request.getChangeOptions().getRecall() || command.getProposal().getRecall()) {
+            RecallJobRecord job =
+                    new RecallJobChanges(state, clock.wallTimeMillis()).createJobOfChange(version.getInfo());
+            command.setTopology(RecallJobChanges.storeJob(
+                    command.hasTopology() ? command.getTopology() : createNextEpoch(state), job));
+        }
         List<StagedChange> staged = request.getStagedChanges();
         if (!staged.isEmpty() && staged.getLast().leadsTo(state, version)) {
             command.setStagedCommit(staged.getLast().describeCommit(version));
@@ -298,6 +307,25 @@ final class RequestEvaluator {
                                 .addAllSubjects(subjects)));
     }
 
+    /** Each kind is idempotent, so it needs no record among the recent changes. */
+    private Decision changeRecallJob(CatalogState state, Request request) {
+        var changes = new RecallJobChanges(state, clock.wallTimeMillis());
+        RecallJobChange change = request.getHeader().getChangeRecallJob();
+        RecallJobRecord job = changes.applyChange(change, request.getAuthor());
+        if (state.topology().getRecallJobsList().contains(job)) {
+            return respond(CatalogResponse.newBuilder().setRecallJob(job));
+        }
+        CatalogCommand.Builder command =
+                CatalogState.createCommand().setTopology(RecallJobChanges.storeJob(createNextEpoch(state), job));
+        return append(state, request, command);
+    }
+
+    private static ClusterState createNextEpoch(CatalogState state) {
+        return state.topology().toBuilder()
+                .setEpoch(state.topology().getEpoch() + 1)
+                .build();
+    }
+
     /** A replacement's check for other copies may have counted a peer that has been replaced since. */
     private static void checkPeersUnchanged(CatalogState state, CatalogRequest request) {
         if (request.getCopiesCheckedEpoch() == 0) {
@@ -363,7 +391,8 @@ final class RequestEvaluator {
     }
 
     private static CatalogResponse.Builder getTopology(CatalogState state) {
-        ClusterState.Builder topology = state.topology().toBuilder().clearTokenCreations();
+        ClusterState.Builder topology =
+                state.topology().toBuilder().clearTokenCreations().clearRecallJobs();
         topology.getTokensBuilderList().forEach(TokenGrant.Builder::clearTokenHash);
         return CatalogResponse.newBuilder().setTopology(topology);
     }
@@ -391,7 +420,9 @@ final class RequestEvaluator {
 
     /** The leader's own request has no token. */
     private void checkToken(CatalogState state, Request request) {
-        if (!request.getHeader().hasSettleProposal()) {
+        RecallJobChange jobChange = request.getHeader().getChangeRecallJob();
+        boolean isFromRunner = jobChange.hasClaim() || jobChange.hasCheckpoint() || jobChange.hasFailure();
+        if (!isFromRunner && !request.getHeader().hasSettleProposal()) {
             Tokens.checkNotExpired(Tokens.requireGrant(new Topology(state.topology()), request.getTokenHash()), clock);
         }
     }

@@ -231,7 +231,11 @@ final class RequestServer {
         boolean canPublish = state.getPublishedVersion() - state.activeVersion() < MAX_PENDING_VERSION_COUNT;
         Write next = writeQueue.stream()
                 .filter(write -> switch (write.request().getHeader().getKindCase()) {
-                    case CHANGE_RULES, RESTORE_BACKUP_PAGE -> canPublish;
+                    case RESTORE_BACKUP_PAGE -> canPublish;
+                    case CHANGE_RULES ->
+                        canPublish
+                                && (!write.request().getChangeOptions().getRecall()
+                                        || canChangeTopology(write.request()));
                     case APPROVE_PROPOSAL, SETTLE_PROPOSAL -> canPublish && canChangeTopology(write.request());
                     default -> canChangeTopology(write.request());
                 })

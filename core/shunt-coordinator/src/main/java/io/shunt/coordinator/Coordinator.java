@@ -143,6 +143,23 @@ public final class Coordinator implements Component {
         return engine.requestPin(_ -> onConfirmed.run());
     }
 
+    /** Runs a step of one of this coordinator's recall jobs. {@code caller} gets the result, unless the step is cancelled. */
+    public Cancellable submitJobStep(Peer caller, Request step) {
+        ClientRequest request = engine.createRequest(caller, step, 0);
+        try {
+            checkNotRemoved();
+            engine.submit(request);
+        } catch (ShuntException e) {
+            request.fail(Failures.fromException(e));
+        }
+        return () -> engine.onMessage(
+                caller,
+                Envelope.newBuilder()
+                        .setClient(ClientMessage.newBuilder().setCancelRequestId(step.getId()))
+                        .build(),
+                0);
+    }
+
     /** Throws {@link IllegalStateException} if a running query has lost or duplicated a row. It visits every row. */
     public void checkInvariants() {
         engine.checkInvariants();
@@ -202,6 +219,9 @@ public final class Coordinator implements Component {
                 requireController(grant);
                 checkNotRemoved();
                 UnknownFields.checkQuery(message);
+                if (message.getSweep().getRecall().hasStep()) {
+                    throw ShuntException.invalidArgument("only a coordinator may send a step of a recall job");
+                }
                 engine.submit(request);
             }
             case CATALOG ->
@@ -211,7 +231,9 @@ public final class Coordinator implements Component {
                         Math.max(0, remainingNanos),
                         response -> request.respond(Response.newBuilder().setCatalog(response)));
             case ADMIN -> {
-                if (message.getAdmin().hasDecisions() || message.getAdmin().hasFeed()) {
+                if (message.getAdmin().hasDecisions()
+                        || message.getAdmin().hasFeed()
+                        || message.getAdmin().hasRecallJobs()) {
                     searchDecisions(request, grant);
                 } else if (message.getAdmin().hasStatistics()) {
                     requireRuleReader(grant);

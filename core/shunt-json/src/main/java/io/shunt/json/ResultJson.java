@@ -99,7 +99,7 @@ public final class ResultJson {
         json.writeEndObject();
     }
 
-    private static void writeFailedRow(JsonGenerator json, FailedRow row) {
+    public static void writeFailedRow(JsonGenerator json, FailedRow row) {
         json.writeStartObject();
         json.writeStringProperty("row_key", row.rowKey().toString());
         json.writeStringProperty("station", row.station());

@@ -35,10 +35,11 @@ public interface SliceSource {
     /** Returns disjoint slices that cover {@code slice}. All but the last have about {@code maxRowCount} rows at most. */
     List<ScanSlice> splitSlice(ScanSlice slice, int maxRowCount);
 
-    /** Divides {@code slice} by row key into {@code count} slices, which is a power of two. */
+    /** Divides {@code slice} by row key into {@code count} slices, which is a power of two. The halves of a larger partition are neighbors. */
     static List<ScanSlice> partitionByKey(ScanSlice slice, long count) {
         long stride = slice.getPartitionMask() + 1;
         return LongStream.range(0, count)
+                .map(position -> Long.reverse(position) >>> Long.numberOfLeadingZeros(count - 1))
                 .mapToObj(index -> slice.toBuilder()
                         .setPartitionMask(count * stride - 1)
                         .setPartitionIndex(slice.getPartitionIndex() + index * stride)

@@ -2,12 +2,15 @@ package io.shunt.protocol;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RecallJobRecord;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RetentionIncrease;
 import io.shunt.protocol.wire.TokenGrant;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
     /** The syntax of node ids and scorer names, which become file names, certificate subjects and metric labels. */
     public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
+
+    private static final int RETENTION_TO_GRACE_RATIO = 128;
 
     private final ClusterState state;
     private final List<Member> loops;
@@ -106,6 +111,13 @@ public final class Topology {
         return groupByStation.get(station);
     }
 
+    public @Nullable ReplicaGroup findGroupById(int groupId) {
+        return state.getGroupsList().stream()
+                .filter(group -> group.getId() == groupId)
+                .findFirst()
+                .orElse(null);
+    }
+
     public boolean isStationClosed(String station) {
         return closedStations.contains(station);
     }
@@ -142,6 +154,40 @@ public final class Topology {
 
     public @Nullable TokenGrant findGrant(ByteString tokenHash) {
         return grantByTokenHash.get(tokenHash);
+    }
+
+    /**
+     * Returns the time before which scans may have expired at {@code presentMillis}, under this retention or an earlier one.
+     * The shortest retention bounds the effect of a wrong clock on the catalog leader.
+     */
+    public static long computeExpiredBeforeMillis(
+            long retentionMillis, RetentionIncrease increase, long presentMillis) {
+        return Math.max(
+                presentMillis - retentionMillis,
+                Math.min(increase.getExpiredBeforeMillis(), presentMillis - increase.getShortestRetentionMillis()));
+    }
+
+    /** Returns how long scans stay readable after their retention, so that a sweep of the whole retention can finish. */
+    public static long computeReadGraceMillis(long retentionMillis) {
+        return Math.min(retentionMillis / RETENTION_TO_GRACE_RATIO, Limits.MAX_DEADLINE.toMillis());
+    }
+
+    public @Nullable RecallJobRecord findRecallJob(long id) {
+        return state.getRecallJobsList().stream()
+                .filter(job -> job.getId() == id)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A recall scores with the active scorers only, so it would miss the scans whose verdicts other scorers decided. */
+    public void checkScorersUnchanged(long sinceVersion) {
+        if (sinceVersion <= state.getScorerChangeVersion()) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    ("since_version=%d spans a change of scorers under rule_version=%d, and a recall cannot list the verdicts that this changed."
+                                    + " A recall job with since_scorer_digest can. To list the effect of the rule changes alone, set ignore_scorer_change (--ignore-scorer-change)")
+                            .formatted(sinceVersion, state.getScorerChangeVersion()));
+        }
     }
 
     /** Returns the time of the last recovery of the catalog that may have lost stations, accepted or not, or 0. */

@@ -440,12 +440,17 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .setPartitionIndex(slice.getPartitionIndex())
                 .getRangeBuilder()
                 .setFromNanos(fromNanos);
-        replica.responder.readPage(query.build(), visitor, PageReader.Priority.QUERY, page -> {
+        var priority = slice.hasRequiredFrom() ? PageReader.Priority.JOB : PageReader.Priority.QUERY;
+        replica.responder.readPage(query.build(), visitor, priority, page -> {
             ScanPage.Status refusal = store.purgePolicy.checkRange(requestedRange, slice.getSkipsExpiredRows());
             if (refusal != null) {
                 onPage.accept(createEmptyPage(refusal));
-            } else if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
+            } else if (hasPurgedRequiredRows(slice)) {
                 onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
+            } else if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
+                // A job may skip these rows, so its read succeeds when it is repeated.
+                onPage.accept(createEmptyPage(
+                        slice.hasRequiredFrom() ? ScanPage.Status.BUSY : ScanPage.Status.OUTSIDE_RETENTION));
             } else if (page == null || findReadableReplica(slice.getRange()) == null) {
                 onPage.accept(createEmptyPage(
                         replica.responder.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
@@ -456,6 +461,19 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 onPage.accept(visitor == null ? addRows(result, page) : result.build());
             }
         });
+    }
+
+    private boolean hasPurgedRequiredRows(ScanSlice slice) {
+        if (!slice.hasRequiredFrom()) {
+            return false;
+        }
+        TimeRange range = toTimeRange(slice.getRange());
+        long fromNanos =
+                Math.max(range.getFromNanos(), Rows.toEpochNanos(ScanCodec.decodeTime(slice.getRequiredFrom())));
+        return fromNanos < range.getToNanos()
+                && store.purgePolicy.checkRange(
+                                range.toBuilder().setFromNanos(fromNanos).build(), /* skipsExpiredRows= */ false)
+                        != null;
     }
 
     /** The index has a digest of the durable rows of each second, for all stations together. */

@@ -55,7 +55,8 @@ final class SliceCollector implements SliceSource.RowVisitor {
 
     /** Returns whether the slice lists too many rows. Further rows are then ignored. */
     boolean isFull() {
-        return listedBytes > SliceSource.MAX_LISTED_BYTES;
+        return listedBytes > SliceSource.MAX_LISTED_BYTES
+                || (request.getMaxListedRowCount() > 0 && listedRows.size() > request.getMaxListedRowCount());
     }
 
     private ScanFields locateFields(byte[] bytes, int payloadOffset, int payloadLength) {

@@ -11,9 +11,8 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,8 +44,8 @@ public final class SliceReader {
     private final DoubleSupplier utilization;
     private final SliceCollector collector = new SliceCollector();
 
-    /** The first one is running. */
-    private final Queue<Read> reads = new ArrayDeque<>();
+    /** The first one is running. Those of recall jobs follow the others. */
+    private final List<Read> reads = new ArrayList<>();
 
     private long owedPauseNanos;
 
@@ -77,12 +76,20 @@ public final class SliceReader {
             return;
         }
         // The worker no longer counts the filter of a cancelled read.
-        Read runningRead = reads.peek();
+        Read runningRead = reads.isEmpty() ? null : reads.getFirst();
         reads.removeIf(read -> read.isCancelled().getAsBoolean() && !read.equals(runningRead));
-        reads.add(new Read(request, isCancelled, onReply));
-        if (reads.size() == 1) {
-            startRead(reads.element());
+        int index = reads.size();
+        while (index > 1 && !isForJob(request) && isForJob(reads.get(index - 1).request())) {
+            index--;
         }
+        reads.add(index, new Read(request, isCancelled, onReply));
+        if (reads.size() == 1) {
+            startRead(reads.getFirst());
+        }
+    }
+
+    private static boolean isForJob(SliceRequest request) {
+        return request.getSlice().hasRequiredFrom();
     }
 
     private SliceReply splitSlice(SliceRequest request, int maxRowCount) {
@@ -148,9 +155,9 @@ public final class SliceReader {
     }
 
     private void finishRead(SliceReply reply) {
-        reads.remove().onReply().accept(reply);
+        reads.removeFirst().onReply().accept(reply);
         if (!reads.isEmpty()) {
-            startRead(reads.element());
+            startRead(reads.getFirst());
         }
     }
 }

@@ -20,6 +20,7 @@ import io.shunt.storage.write.QuorumWriter;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -151,6 +152,20 @@ public final class DecisionLog implements Component, DecisionRecorder {
     /** Runs {@code onDrained} once every record is confirmed, or after a timeout. The next run ships the rest. */
     public void drain(Runnable onDrained) {
         awaitConfirmation(loop.nanoTime() + DRAIN_TIMEOUT_NANOS, onDrained);
+    }
+
+    /** Runs {@code onConfirmed} once replica groups have confirmed every record so far. */
+    public void runAfterConfirmation(Runnable onConfirmed) {
+        pollConfirmation(files.createBarrier(), onConfirmed);
+        files.getShipper().flush();
+    }
+
+    private void pollConfirmation(BooleanSupplier isConfirmed, Runnable onConfirmed) {
+        if (isConfirmed.getAsBoolean()) {
+            onConfirmed.run();
+        } else {
+            loop.schedule(DRAIN_POLL_NANOS, () -> pollConfirmation(isConfirmed, onConfirmed));
+        }
     }
 
     /** Completes the spool after the last query. */

@@ -3,6 +3,7 @@ package io.shunt.decisionlog;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.storage.write.QuorumWriter;
 import java.time.Instant;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,7 @@ final class SpoolFiles {
     private final LongAdder gapCounter;
     private final Map<Long, SpoolFile> fileById = new LinkedHashMap<>();
     private @Nullable SpoolFile activeFile;
+    private long lastGapMillis;
     private boolean isReplaying;
     private boolean isClosed;
 
@@ -80,6 +83,11 @@ final class SpoolFiles {
         this.clock = clock;
         this.shipper = new Shipper(context, writer, clock, this::replayNextFile);
         gapCounter = context.metrics().getCounter("decision_log_gaps_total");
+        // After each crash the counter is 1 again, so an alert needs this to see the next.
+        context.metrics()
+                .registerGauge(
+                        "decision_log_last_gap_seconds{loop=\"%d\"}".formatted(LoopIds.getLoopIndex(context.nodeId())),
+                        () -> lastGapMillis / 1e3);
         Spool.Leftovers leftovers = spool.getLeftovers();
         leftovers.fileIds().forEach(id -> getFile(id, leftovers.confirmedMillis()).needsReplay = true);
         context.metrics()
@@ -135,6 +143,7 @@ final class SpoolFiles {
         Instant from = fromMillis == 0 || fromMillis > nowMillis ? null : Instant.ofEpochMilli(fromMillis);
         LOG.warn("Decision records since {} may be missing: {}", from == null ? "an unknown time" : from, reason);
         gapCounter.increment();
+        lastGapMillis = nowMillis;
         SpoolFile gaps = getFile(GAPS_ID, fromMillis);
         gaps.firstMillis = Math.min(gaps.firstMillis, fromMillis);
         long nowNanos = loop.nanoTime();
@@ -158,6 +167,13 @@ final class SpoolFiles {
 
     boolean isConfirmed() {
         return fileById.values().stream().allMatch(file -> file.unconfirmedCount == 0 && !file.needsReplay);
+    }
+
+    /** Returns a test of whether every frame so far is confirmed. */
+    BooleanSupplier createBarrier() {
+        closeActiveFile();
+        List<SpoolFile> files = List.copyOf(fileById.values());
+        return () -> files.stream().allMatch(file -> file.unconfirmedCount == 0 && !file.needsReplay);
     }
 
     /** Returns a time before which every record is confirmed. */

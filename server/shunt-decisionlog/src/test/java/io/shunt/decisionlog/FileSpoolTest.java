@@ -1,13 +1,11 @@
 package io.shunt.decisionlog;
 
-import io.shunt.api.DecisionFeedRequest;
-import io.shunt.api.DecisionHistory;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static io.shunt.decisionlog.TestCluster.listParcels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Decision;
+import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
@@ -19,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -89,7 +89,8 @@ class FileSpoolTest {
         assertThat(cluster.startCoordinator().readFeed(null).gaps())
                 .singleElement()
                 .satisfies(gap -> assertThat(gap.from()).isBetween(time.minusSeconds(1), time));
-        assertThat((long) cluster.getMetric("decision_log_last_gap_seconds{loop=\"0\"}")).isEqualTo(time.getEpochSecond());
+        assertThat((long) cluster.getMetric("decision_log_last_gap_seconds{loop=\"0\"}"))
+                .isEqualTo(time.getEpochSecond());
     }
 
     @ParameterizedTest
@@ -168,7 +169,8 @@ class FileSpoolTest {
                 parcels.add("P" + parcels.size());
                 Decisions screen = cluster.createDecisions(
                         Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, parcels.getLast())), Match.CLEAR);
-                assertThat((count % 2 == 0 ? cluster.log : other.log()).tryRecordNow(screen)).isTrue();
+                assertThat((count % 2 == 0 ? cluster.log : other.log()).tryRecordNow(screen))
+                        .isTrue();
                 cluster.runFor(Duration.ofMillis(300));
             }
         }
@@ -217,11 +219,14 @@ class FileSpoolTest {
 
         DecisionPage feed = cluster.startCoordinator().readFeed(null);
 
-        assertThat(feed.decisions().stream().map(Decision::decisionId).distinct()).hasSize(5);
+        assertThat(feed.decisions().stream().map(Decision::decisionId).distinct())
+                .hasSize(5);
         for (int index = 0; index < 5; index++) {
             assertThat(cluster.findParcel("P" + index).decisions()).hasSize(1);
         }
-        assertThat(OfflineSearch.findByParcel(List.of(dataDirectory), "P0", null).decisions()).isEmpty();
+        assertThat(OfflineSearch.findByParcel(List.of(dataDirectory), "P0", null)
+                        .decisions())
+                .isEmpty();
     }
 
     @Test
@@ -243,16 +248,22 @@ class FileSpoolTest {
             Path copy = dataDirectory.resolve("copy-" + offset);
             byte[] damaged = content.clone();
             damaged[offset] ^= (byte) (1 << offset % Byte.SIZE);
-            Files.write(Files.createDirectories(copy.resolve(SpoolDirectory.NAME)).resolve(file.getFileName()), damaged);
+            Files.write(
+                    Files.createDirectories(copy.resolve(SpoolDirectory.NAME)).resolve(file.getFileName()), damaged);
             Files.copy(marker, copy.resolve(marker.getFileName()));
             var restarted = new TestCluster(1);
             restarted.runFor(Duration.between(restarted.getTime(), cluster.getTime()));
             restarted.spoolFactory = (loop, executor) ->
                     new SpoolDirectory(copy, 1 << 16, false, loop.wallTimeMillis()).openSpool(loop, executor);
 
-            DecisionPage feed = restarted.startCoordinator().readFeed(DecisionFeedRequest.fromStart(), restarted.getTime().plusSeconds(2));
+            DecisionPage feed = restarted
+                    .startCoordinator()
+                    .readFeed(
+                            DecisionFeedRequest.fromStart(), restarted.getTime().plusSeconds(2));
 
-            assertThat(feed.decisions()).as("offset=%d", offset).isEqualTo(expected.subList(0, 2 * offset / content.length));
+            assertThat(feed.decisions())
+                    .as("offset=%d", offset)
+                    .isEqualTo(expected.subList(0, 2 * offset / content.length));
             assertThat(feed.gaps()).as("offset=%d", offset).singleElement().matches(gap -> covers(gap, time));
         }
     }
@@ -373,7 +384,8 @@ class FileSpoolTest {
     }
 
     private static boolean covers(DecisionHistory.Gap gap, Instant time) {
-        return (gap.from() == null || !gap.from().isAfter(time)) && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS));
+        return (gap.from() == null || !gap.from().isAfter(time))
+                && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS));
     }
 
     private List<Path> listFiles() throws IOException {

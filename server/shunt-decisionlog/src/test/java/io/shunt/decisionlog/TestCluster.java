@@ -1,7 +1,5 @@
 package io.shunt.decisionlog;
 
-import io.shunt.protocol.runtime.LoopIds;
-import io.shunt.decisionlog.spool.SpoolDirectory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,7 @@ import io.shunt.coordinator.AdminHandler;
 import io.shunt.decisionlog.history.HistoryService;
 import io.shunt.decisionlog.spool.MemorySpool;
 import io.shunt.decisionlog.spool.Spool;
+import io.shunt.decisionlog.spool.SpoolDirectory;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
@@ -29,6 +28,7 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
@@ -176,8 +176,10 @@ final class TestCluster {
         SimulatedNode node = network.addNode(LoopIds.formatLoopId(COORDINATOR_ID, 1));
         var otherWriter = new QuorumWriter(node.getContext(), node.getLoop()::execute);
         var clock = new FeedClock(node.getLoop());
-        Spool spool = directory.openSpool(node.getLoop(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
-        var otherLog = new DecisionLog(node.getContext(), spool, otherWriter, clock, onPinned -> onPinned.accept(ruleVersion));
+        Spool spool =
+                directory.openSpool(node.getLoop(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
+        var otherLog =
+                new DecisionLog(node.getContext(), spool, otherWriter, clock, onPinned -> onPinned.accept(ruleVersion));
         node.start(topology, otherWriter, clock, otherLog);
         runFor(Duration.ofMillis(10));
         return new OtherLoop(node, otherLog);

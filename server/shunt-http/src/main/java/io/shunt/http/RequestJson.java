@@ -3,6 +3,7 @@ package io.shunt.http;
 import io.shunt.api.Conditions;
 import io.shunt.api.Limits;
 import io.shunt.api.OnScoreError;
+import io.shunt.api.RecallJobRequest;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
@@ -140,6 +141,43 @@ final class RequestJson {
                 matchDetails);
     }
 
+    static RecallJobRequest readRecallJob(JsonInput input) {
+        Long sinceVersion = null;
+        String sinceScorerDigest = null;
+        Instant from = null;
+        Instant to = null;
+        List<String> stations = null;
+        boolean includeScans = false;
+        OnScoreError onScoreError = OnScoreError.FAIL;
+        boolean ignoresScorerChange = false;
+        boolean matchDetails = false;
+        input.beginObject();
+        for (String field = input.nextField(); field != null; field = input.nextField()) {
+            switch (field) {
+                case "since_version" -> sinceVersion = input.readLong();
+                case "since_scorer_digest" -> sinceScorerDigest = input.readText();
+                case "from" -> from = input.readTime();
+                case "to" -> to = input.readTime();
+                case "stations" -> stations = input.readList(MAX_STATION_COUNT, JsonInput::readRequiredString);
+                case "include_scans" -> includeScans = input.readBoolean();
+                case "on_score_error" -> onScoreError = readOnScoreError(input);
+                case "ignore_scorer_change" -> ignoresScorerChange = input.readBoolean();
+                case "match_details" -> matchDetails = input.readBoolean();
+                default -> throw input.createUnknownFieldError();
+            }
+        }
+        return new RecallJobRequest(
+                sinceVersion,
+                sinceScorerDigest,
+                from,
+                to,
+                stations,
+                includeScans,
+                onScoreError,
+                ignoresScorerChange,
+                matchDetails);
+    }
+
     record ScheduledChange(RuleChange change, @Nullable Instant activateAt) {}
 
     static RuleChange readRuleChange(JsonInput input) {
@@ -159,6 +197,7 @@ final class RequestJson {
         Long baseVersion = null;
         String idempotencyKey = null;
         boolean allowMassDelete = false;
+        boolean recall = false;
         input.beginObject();
         for (String field = input.nextField(); field != null; field = input.nextField()) {
             switch (field) {
@@ -184,6 +223,7 @@ final class RequestJson {
                     }
                     activateAt = input.readTime();
                 }
+                case "recall" -> recall = input.readBoolean();
                 default -> throw input.createUnknownFieldError();
             }
         }
@@ -212,7 +252,8 @@ final class RequestJson {
                 comment == null ? "" : comment,
                 baseVersion,
                 idempotencyKey,
-                allowMassDelete);
+                allowMassDelete,
+                recall);
         return new ScheduledChange(change, activateAt);
     }
 

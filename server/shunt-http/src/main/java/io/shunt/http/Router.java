@@ -59,6 +59,7 @@ final class Router {
                         new RuleRoutes().createRoutes(),
                         ProposalRoutes.createRoutes(),
                         DecisionRoutes.createRoutes(),
+                        RecallJobRoutes.createRoutes(),
                         MonitoringRoutes.createRoutes(backend),
                         OperatorRoutes.createRoutes(),
                         ScorerRoutes.createRoutes(),

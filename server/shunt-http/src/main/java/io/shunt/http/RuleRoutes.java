@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ProposedChange;
+import io.shunt.api.RecallJob;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleStatistics;
@@ -81,7 +82,12 @@ final class RuleRoutes {
         Duration timeout = getChangeTimeout(exchange);
         RuleChange change = addIdempotencyKey(exchange.readBody(RequestJson::readRuleChange), exchange);
         return exchange.call(client -> client.changeRules(change, timeout))
-                .thenApply(version -> Reply.ofObject(json -> json.writeNumberProperty("version", version.longValue())));
+                .thenApply(version -> Reply.ofObject(json -> {
+                    json.writeNumberProperty("version", version.longValue());
+                    if (change.recall()) {
+                        json.writeStringProperty("recall_id", RecallJob.formatIdOfChange(version));
+                    }
+                }));
     }
 
     /** The key in the body precedes that in the header. */

@@ -37,6 +37,7 @@ final class StaticRoutes {
             "console/audit.js",
             "console/proposals.js",
             "console/rule-format.js",
+            "console/recalls.js",
             "console/queries.js",
             "console/rules.js",
             "console/statistics.js",

@@ -22,6 +22,8 @@ import io.shunt.decisionlog.DecisionLog;
 import io.shunt.decisionlog.FeedClock;
 import io.shunt.decisionlog.LocalDecisions;
 import io.shunt.decisionlog.history.HistoryService;
+import io.shunt.decisionlog.recall.JobServices;
+import io.shunt.decisionlog.recall.RecallJobRunner;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
@@ -194,7 +196,19 @@ public final class NodeAssembly implements Component {
                 add(new ScorerUploads(context, history)),
                 observers,
                 decisionLog == null ? DecisionRecorder.NONE : decisionLog));
-        drainAction = onIdle -> coordinator.drain(decisionLog == null ? onIdle : () -> decisionLog.drain(onIdle));
+        var jobServices = new JobServices(
+                coordinator::submitJobStep,
+                catalog::changeRecallJob,
+                writer,
+                feedClock,
+                decisionLog == null ? Runnable::run : decisionLog::runAfterConfirmation);
+        RecallJobRunner jobRunner = isFirstLoop ? add(new RecallJobRunner(context, jobServices)) : null;
+        drainAction = onIdle -> {
+            if (jobRunner != null) {
+                jobRunner.drain();
+            }
+            coordinator.drain(decisionLog == null ? onIdle : () -> decisionLog.drain(onIdle));
+        };
     }
 
     private void assembleIntake(MemberConfig member) throws IOException {

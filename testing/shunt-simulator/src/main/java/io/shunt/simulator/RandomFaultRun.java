@@ -63,6 +63,9 @@ public record RandomFaultRun(
             RecallDriver recalls = seed >= RandomWorkload.FIRST_RECALL_SEED
                     ? RecallDriver.start(simulation, scenario.workload().createRandom("recalls", 0))
                     : null;
+            if (recalls != null && seed >= RandomWorkload.FIRST_RECALL_JOB_SEED) {
+                recalls.scheduleJobs(scenario.workload().createRandom("recall-jobs", 0));
+            }
             List<FaultMark> faults = simulation.runFaults(cluster, SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS));
             cluster.repairNetwork();
             churn.cancel();
@@ -74,6 +77,9 @@ public record RandomFaultRun(
                     cluster.dropsCancellations());
             simulation.getCluster().getNetwork().drop(ledger);
             simulation.finishLoad();
+            if (recalls != null) {
+                recalls.awaitJobs();
+            }
             Duration maxDeadline = Duration.ofNanos(scenario.workload().getMaxDeadlineNanos());
             List<String> failures =
                     new ArrayList<>(findBusyNodes(simulation, cluster.getIdleTimeout(maxDeadline), "load"));

@@ -42,6 +42,9 @@ final class RandomWorkload {
     /** From this seed on, every rule change is a proposal, which is approved, scheduled or rejected. */
     static final long FIRST_PROPOSAL_SEED = 110_000_001;
 
+    /** From this seed on, recall jobs run too. */
+    static final long FIRST_RECALL_JOB_SEED = 160_000_001;
+
     private static final int RECOVERY_SECONDS = 6;
     private static final int LIVENESS_SECONDS = 2;
     private static final String ALL_ROLES = "[\"intake\", \"rule\", \"mixed\", \"coordinator\", \"catalog\"]";

@@ -3,6 +3,10 @@ package io.shunt.simulator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.api.OnScoreError;
+import io.shunt.api.QueryResult;
+import io.shunt.api.RecallJobRequest;
 import io.shunt.api.RecallRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.checker.CatalogOutage;
@@ -31,6 +35,8 @@ import java.util.random.RandomGenerator;
 /** Recalls everything from random versions during and after the faults of a run, and checks the results against its histories. */
 final class RecallDriver {
     private static final int RECALL_COUNT = 12;
+    private static final int JOB_COUNT = 4;
+    private static final Duration JOB_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration DEADLINE = Duration.ofSeconds(3);
 
     /** The calls of the checker, each with its time since the end of warm-up. */
@@ -38,6 +44,10 @@ final class RecallDriver {
 
     private final Simulation simulation;
     private final SimulatedCluster.Client client;
+    private final List<CompletableFuture<?>> jobs = new ArrayList<>();
+    /** A recovery of the catalog skips numbers, so a job starts from one of these. */
+    private final List<Long> knownVersions = new ArrayList<>(List.of(1L));
+
     private long newestVersion = 1;
 
     private record Step(long timeNanos, Consumer<HistoryChecker> action) {}
@@ -57,22 +67,56 @@ final class RecallDriver {
         return driver;
     }
 
+    void scheduleJobs(RandomGenerator random) {
+        for (int index = 0; index < JOB_COUNT; index++) {
+            // A job is exempt from the order of one client's versions.
+            int clientId = 2 + index;
+            client.loop()
+                    .schedule(
+                            random.nextLong(SECONDS.toNanos(RandomWorkload.FAULT_PHASE_SECONDS)),
+                            () -> jobs.add(
+                                    startJob(clientId, knownVersions.get(random.nextInt(knownVersions.size())))));
+        }
+    }
+
+    /** Throws unless each job has succeeded, or has failed because scorers were activated. */
+    void awaitJobs() {
+        jobs.forEach(job -> simulation.await(job.exceptionallyCompose(failure ->
+                failure.getCause() instanceof ShuntException refusal && refusal.getCode() == ErrorCode.VERSION_CONFLICT
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure))));
+    }
+
+    private CompletableFuture<?> startJob(int clientId, long sinceVersion) {
+        var request = new RecallJobRequest(sinceVersion, null, null, null, null, false, OnScoreError.FAIL, true, false);
+        return observeRecall(
+                clientId,
+                new RecallRequest(sinceVersion, JOB_TIMEOUT),
+                new RecallJobCaller(client).runJob(request, "job-" + clientId));
+    }
+
     /** Recalls from the first version on the repaired, idle cluster, and throws unless that is answered. */
     void runFinalRecall() {
         simulation.await(sendRecall(new RecallRequest(1, ControlDriver.AUDIT_DEADLINE)));
     }
 
     private CompletableFuture<?> sendRecall(RecallRequest request) {
+        return observeRecall(1, request, client.api().recall(request.ignoreScorerChange()));
+    }
+
+    private CompletableFuture<?> observeRecall(
+            int clientId, RecallRequest request, CompletableFuture<QueryResult> call) {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
-        steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(1, startNanos, request))));
+        steps.add(new Step(startNanos, checker -> query.set(checker.startRecall(clientId, startNanos, request))));
         return simulation
                 .getFeed()
-                .observeCall("recall", client.api().recall(request.ignoreScorerChange()), result -> result)
+                .observeCall("recall", call, result -> result)
                 .whenComplete((result, failure) -> {
                     long endNanos = getTimeNanos();
                     if (failure == null) {
-                        newestVersion = result.ruleVersion();
+                        newestVersion = Math.max(newestVersion, result.ruleVersion());
+                        knownVersions.add(result.ruleVersion());
                         steps.add(new Step(
                                 endNanos, _ -> requireNonNull(query.get()).complete(endNanos, result)));
                     } else {

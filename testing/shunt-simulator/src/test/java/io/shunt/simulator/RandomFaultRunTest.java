@@ -17,6 +17,8 @@ class RandomFaultRunTest {
                         LongStream.range(
                                 RandomWorkload.FIRST_GENERATION_SEED, RandomWorkload.FIRST_GENERATION_SEED + 10),
                         LongStream.range(RandomWorkload.FIRST_PROPOSAL_SEED, RandomWorkload.FIRST_PROPOSAL_SEED + 10),
+                        LongStream.range(
+                                RandomWorkload.FIRST_RECALL_JOB_SEED, RandomWorkload.FIRST_RECALL_JOB_SEED + 8),
                         // Several long sweeps meet on one join worker, which has no time to spare.
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.

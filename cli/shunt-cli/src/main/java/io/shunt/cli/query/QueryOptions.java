@@ -80,21 +80,24 @@ final class QueryOptions {
             output.println();
             return;
         }
-        if (!result.rows().isEmpty()) {
-            output.println(formatRows(result.rows()));
-        }
-        if (matchDetails
-                && result.rows().stream().anyMatch(row -> !row.matches().isEmpty())) {
-            output.println(formatMatchDetails(result.rows()));
-        }
-        if (!result.failedRows().isEmpty()) {
-            output.println(formatFailedRows(result.failedRows()));
-        }
+        printRows(output, result.rows(), result.failedRows());
         output.println(formatSummary(result));
         if (result.explanation() != null) {
             output.println();
             output.print(TimelineRenderer.renderTimeline(result.explanation()));
             output.flush();
+        }
+    }
+
+    static void printRows(PrintWriter output, List<ResultRow> rows, List<FailedRow> failedRows) {
+        if (!rows.isEmpty()) {
+            output.println(formatRows(rows));
+        }
+        if (rows.stream().anyMatch(row -> !row.matches().isEmpty())) {
+            output.println(formatMatchDetails(rows));
+        }
+        if (!failedRows.isEmpty()) {
+            output.println(formatFailedRows(failedRows));
         }
     }
 

@@ -3,14 +3,11 @@ package io.shunt.cli.query;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
 import io.shunt.cli.ConnectionOptions;
-import io.shunt.cli.TimeOptions;
 import io.shunt.client.ShuntClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,24 +24,8 @@ public final class RecallCommand implements Callable<Integer> {
             description = "The version to compare the active one with.")
     private long sinceVersion;
 
-    @Option(
-            names = "--from",
-            paramLabel = "TIME",
-            description =
-                    "The inclusive start: an RFC 3339 time, or an age such as 90s, 5m or 1h. Default: everything retained.")
-    private @Nullable String from;
-
-    @Option(names = "--to", paramLabel = "TIME", description = "The exclusive end, in the same form. Default: none.")
-    private @Nullable String to;
-
-    @Option(names = "--station", paramLabel = "ID", split = ",", description = "Stations to read. Default: all.")
-    private @Nullable List<String> stations;
-
-    @Option(
-            names = "--ignore-scorer-change",
-            description =
-                    "List the effect of the rule changes alone, although other scorers have been active since that version.")
-    private boolean ignoresScorerChange;
+    @Mixin
+    private RecallOptions scope;
 
     @Mixin
     private ConnectionOptions connection;
@@ -60,16 +41,16 @@ public final class RecallCommand implements Callable<Integer> {
         Instant now = Instant.now();
         var request = new RecallRequest(
                 sinceVersion,
-                from == null ? null : TimeOptions.parseTime("--from", from, now),
-                to == null ? null : TimeOptions.parseTime("--to", to, now),
-                stations,
+                scope.findFrom(now),
+                scope.findTo(now),
+                scope.findStations(),
                 options.getDeadline(),
                 options.isExplained(),
                 /* includeScans= */ false,
                 options.getOnScoreError(),
                 /* proposal= */ null,
                 /* allowsOlderVersion= */ false,
-                ignoresScorerChange,
+                scope.ignoresScorerChange(),
                 options.hasMatchDetails());
         PrintWriter progress = spec.commandLine().getErr();
         try (ShuntClient client = connection.createClient()) {

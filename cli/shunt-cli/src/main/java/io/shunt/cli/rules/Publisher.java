@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Proposal;
+import io.shunt.api.RecallJob;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
@@ -59,6 +60,9 @@ final class Publisher {
                     "Creates a proposal that takes effect no earlier than this RFC 3339 time, or delay such as 2h.")
     private @Nullable String activationTime;
 
+    @Option(names = "--recall", description = "Starts a recall job for the stored scans that the change affects.")
+    private boolean startsRecall;
+
     private final List<String> skippedRefusals = new ArrayList<>();
 
     CatalogRequest createRequest(List<Rule> rules, RuleChange.Kind kind, String defaultComment) {
@@ -69,7 +73,8 @@ final class Publisher {
                 requireNonNullElse(comment, defaultComment),
                 baseVersion,
                 null,
-                allowsMassDelete));
+                allowsMassDelete,
+                startsRecall));
     }
 
     /** Refuses the change without {@code --allow-mass-delete}. A dry run continues, and reports the refusal after its preview. */
@@ -92,8 +97,15 @@ final class Publisher {
         }
         if (isProposal || activationTime != null || catalog.requiresApproval()) {
             proposeChange(catalog, request, output);
-        } else {
-            printVersion(catalog, sendConfirmed(catalog, request, output, catalog::changeRules), output, onPublished);
+            return;
+        }
+        long version = sendConfirmed(catalog, request, output, catalog::changeRules);
+        printVersion(catalog, version, output, onPublished);
+        if (startsRecall) {
+            output.printf(
+                            "Started a recall job. To print its result, run: shunt recalls show %s --wait%n",
+                            RecallJob.formatIdOfChange(version))
+                    .flush();
         }
     }
 

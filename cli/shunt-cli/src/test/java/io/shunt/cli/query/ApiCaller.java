@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -85,7 +86,7 @@ final class ApiCaller {
     }
 
     String getText(String target) {
-        HttpResponse<String> response = send(target, null);
+        HttpResponse<String> response = send("GET", target, null);
         assertThat(response.statusCode())
                 .as("status of %s with body=%s", target, response.body())
                 .isEqualTo(200);
@@ -93,7 +94,7 @@ final class ApiCaller {
     }
 
     Outcome get(String target) {
-        return call(target, null);
+        return call("GET", target, null);
     }
 
     /** Adds a header to every later request. */
@@ -103,7 +104,7 @@ final class ApiCaller {
     }
 
     Outcome post(String path, String body) {
-        return call(path, body);
+        return call("POST", path, body);
     }
 
     /** Posts a body that is no JSON. */
@@ -123,13 +124,18 @@ final class ApiCaller {
         return new Outcome(response.statusCode(), responseBody, response.headers());
     }
 
-    private Outcome call(String target, String requestBody) {
-        HttpResponse<String> response = send(target, requestBody);
+    Outcome delete(String path) {
+        return call("DELETE", path, null);
+    }
+
+    private Outcome call(String method, String target, String requestBody) {
+        HttpResponse<String> response = send(method, target, requestBody);
         JsonNode operation = document.get("paths")
                 .get(target.split("\\?", -1)[0]
                         .replaceFirst("^/v1/parcels/.*", "/v1/parcels/{parcel}")
-                        .replaceFirst("/proposals/[^/]+", "/proposals/{proposal_id}"))
-                .get(requestBody == null ? "get" : "post");
+                        .replaceFirst("/proposals/[^/]+", "/proposals/{proposal_id}")
+                        .replaceFirst("^/v1/recalls/.*", "/v1/recalls/{recall_id}"))
+                .get(method.toLowerCase(Locale.ROOT));
         JsonNode body = JSON.readTree(response.body());
         if (response.statusCode() != 200) {
             assertMatchesSchema(body, document.at("/components/responses/Error"));
@@ -145,14 +151,12 @@ final class ApiCaller {
         return new Outcome(response.statusCode(), body, response.headers());
     }
 
-    private HttpResponse<String> send(String target, String body) {
+    private HttpResponse<String> send(String method, String target, String body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + target))
                 .timeout(Duration.ofMinutes(2))
                 .header("Authorization", "Bearer " + token);
         extraHeaders.forEach(request::header);
-        if (body != null) {
-            request.POST(BodyPublishers.ofString(body));
-        }
+        request.method(method, body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body));
         return HTTP.sendAsync(request.build(), BodyHandlers.ofString()).join();
     }
 

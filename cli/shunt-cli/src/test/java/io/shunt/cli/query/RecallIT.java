@@ -142,6 +142,46 @@ class RecallIT {
     }
 
     @Test
+    void jobListsTheRowsOfARecallOverHttpAndTheCommandLine() throws Exception {
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
+        List<String> expectedRows = assertRecallIsExact(1, startRecall(1)).rows().stream()
+                .map(row -> row.parcel() + ResultJson.formatVerdict(row.previousVerdict()))
+                .sorted()
+                .toList();
+
+        String recallId = api.post("/v1/recalls", "{\"since_version\": 1}")
+                .assertSuccess()
+                .get("recall_id")
+                .asString();
+        String output = CLUSTER.run("recalls", "show", recallId, "--wait").output();
+
+        assertThat(output)
+                .contains("succeeded. Rows: 80000 (%d changed). Rule version: 4".formatted(expectedRows.size()));
+        List<String> rows = new ArrayList<>();
+        for (String query = ""; query != null; ) {
+            JsonNode page = api.get("/v1/recalls/" + recallId + query).assertSuccess();
+            page.get("rows")
+                    .forEach(row -> rows.add(row.get("parcel").asString()
+                            + row.get("previous_verdict").asString()));
+            query = page.has("cursor") ? "?cursor=" + page.get("cursor").asString() : null;
+        }
+        assertThat(rows.stream().sorted().toList()).hasSizeGreaterThan(1_000).isEqualTo(expectedRows);
+        assertThat(api.get("/v1/recalls").assertSuccess().at("/recalls/0/state").asString())
+                .isEqualTo("succeeded");
+        assertThat(api.delete("/v1/recalls/" + recallId)
+                        .assertSuccess()
+                        .get("state")
+                        .asString())
+                .isEqualTo("succeeded");
+        api.get("/v1/recalls/0123456789abcdef").assertError(404, "NOT_FOUND");
+        api.post("/v1/recalls", "{\"since_version\": 1, \"deadline_ms\": 1}").assertError(400, "INVALID_ARGUMENT");
+        assertThat(CLUSTER.run("recalls", "start", "--since-version", "4", "--wait", "--json")
+                        .output())
+                .contains("\"rows\":[]");
+        assertThat(CLUSTER.run("recalls", "list").output()).contains(recallId);
+    }
+
+    @Test
     void answersAlikeOverHttpTheGatewayAndTheCommandLine() throws Exception {
         ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-0");
         String body = "{\"since_version\": 3, \"stations\": [\"intake-1\"]}";

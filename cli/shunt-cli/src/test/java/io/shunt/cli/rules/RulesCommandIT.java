@@ -1,8 +1,5 @@
 package io.shunt.cli.rules;
 
-import io.shunt.node.config.MemberConfig;
-import io.shunt.protocol.wire.NodeRole;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -17,9 +14,12 @@ import io.shunt.cli.TestCluster;
 import io.shunt.cli.TestCluster.CommandResult;
 import io.shunt.json.JsonOutput;
 import io.shunt.json.ScanJson;
+import io.shunt.node.config.MemberConfig;
+import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -307,7 +307,8 @@ class RulesCommandIT {
                     .screen(new ScreenRequest(List.of(createScan("LOG-3", "MULLER 100 GmbH")), Duration.ofSeconds(3)))
                     .join();
 
-            String dataDirectory = CLUSTER.getDirectory().getDataDirectory("coordinator-0").toString();
+            String dataDirectory =
+                    CLUSTER.getDirectory().getDataDirectory("coordinator-0").toString();
             assertThat(assertSucceeds(TestCluster.runCommand("decisions", "LOG-3", "--log", dataDirectory)))
                     .contains("block (r100)");
         } finally {

@@ -187,6 +187,7 @@ public final class AuditEvents {
                     ClusterState.STARTED_GROUP_IDS_FIELD_NUMBER,
                     ClusterState.EMPTY_GROUP_IDS_FIELD_NUMBER,
                     ClusterState.SHRUNK_GROUP_IDS_FIELD_NUMBER,
+                    ClusterState.RECALL_JOBS_FIELD_NUMBER,
                     ClusterState.LAST_PROPOSAL_ID_FIELD_NUMBER,
                     ClusterState.PENDING_PROPOSALS_FIELD_NUMBER -> {}
             default ->

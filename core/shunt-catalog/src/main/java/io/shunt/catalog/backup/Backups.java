@@ -51,7 +51,7 @@ public final class Backups {
         }
         BackupPage.Builder page = BackupPage.newBuilder()
                 .setFormatVersion(state.getFormatVersion())
-                .setTopology(state.topology());
+                .setTopology(state.topology().toBuilder().clearRecallJobs());
         long byteCount = 0;
         for (StoredVersion stored : state.listVersions(afterVersion, lastVersion)) {
             byteCount += stored.getSerializedSize();

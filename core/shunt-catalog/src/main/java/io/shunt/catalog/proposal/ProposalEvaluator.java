@@ -111,6 +111,7 @@ public final class ProposalEvaluator {
                 .setCreatedAtMillis(wallTimeMillis)
                 .setBaseVersion(state.headVersion())
                 .setBaseContentHash(state.getContentHash(state.headVersion()))
+                .setRecall(change.getChange().getRecall())
                 .setRequiresBase(change.getChange().hasBaseVersion())
                 .setAddedCount(version.getInfo().getAddedCount())
                 .setModifiedCount(version.getInfo().getModifiedCount())

@@ -221,7 +221,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
                         .filter(member -> request.getMetrics().getAllNodes()
                                 || member.getId().equals(nodeId))
                         .toList();
-            case READINESS, SCORER_UPLOAD, FEED, STATISTICS, KIND_NOT_SET ->
+            case READINESS, SCORER_UPLOAD, FEED, STATISTICS, RECALL_JOBS, KIND_NOT_SET ->
                 throw ShuntException.invalidArgument("the admin request has no known kind");
         };
     }

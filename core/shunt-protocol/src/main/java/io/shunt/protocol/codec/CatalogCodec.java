@@ -114,6 +114,7 @@ public final class CatalogCodec {
                     CREATE_EXPIRING_TOKEN,
                     REVOKE_TOKEN,
                     ACCEPT_LOSS,
+                    CHANGE_RECALL_JOB,
                     CHANGE_SETTINGS,
                     FINALIZE_UPGRADE,
                     PUBLISH_SCORERS,
@@ -150,8 +151,10 @@ public final class CatalogCodec {
     }
 
     public static CatalogRequest encodeChange(RuleChange change) {
-        ChangeRules.Builder options =
-                ChangeRules.newBuilder().setComment(change.comment()).setAllowMassDelete(change.allowMassDelete());
+        ChangeRules.Builder options = ChangeRules.newBuilder()
+                .setComment(change.comment())
+                .setAllowMassDelete(change.allowMassDelete())
+                .setRecall(change.recall());
         switch (change.kind()) {
             case RuleChange.Edit() -> {}
             case RuleChange.Replacement(String source, String baseDigest) ->

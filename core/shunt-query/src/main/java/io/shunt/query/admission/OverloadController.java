@@ -89,13 +89,14 @@ public final class OverloadController {
 
     /** Throws {@code OVERLOADED} to refuse a screen, store, sweep or part. */
     public void admitRequest(Request request, long timeoutNanos, long nowNanos) {
-        if (!isShedding(nowNanos) || timeoutNanos > computeMaxShedTimeoutNanos(request.hasSweep())) {
+        boolean isJobStep = request.getSweep().getRecall().hasStep();
+        if (!isShedding(nowNanos) || (timeoutNanos > computeMaxShedTimeoutNanos(request.hasSweep()) && !isJobStep)) {
             return;
         }
         // One refused part ends its sweep, so all coordinators refuse the same sweeps.
         long queryId = request.getSweep().getQueryId();
         double rank = queryId == 0 ? loop.random().nextDouble() : new SplittableRandom(queryId).nextDouble();
-        if (rank < (request.hasSweep() ? level : level - 1)) {
+        if (isJobStep || rank < (request.hasSweep() ? level : level - 1)) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
                     "cause=coordinator: its event loop is full, with delay_ms=" + Math.round(delayNanos / 1e6));

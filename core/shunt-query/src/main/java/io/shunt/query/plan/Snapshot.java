@@ -1,6 +1,7 @@
 package io.shunt.query.plan;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
@@ -9,6 +10,7 @@ import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.RecallJobSnapshot;
 import io.shunt.protocol.wire.ScorerVersion;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +32,28 @@ public record Snapshot(
                 pin.getScorerDigest(),
                 state.getScorerNamesList(),
                 ScorerSet.ofNames(state.getOnDemandScorerNamesList(), state.getScorerNamesList()));
+    }
+
+    /** Returns the snapshot of a recall job. Throws unless {@code pin} has its scorers, and its rule version or a later one. */
+    public static Snapshot ofJob(RecallJobSnapshot job, Pin pin) {
+        if (pin.getScorerDigest() != job.getScorerDigest()) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "scorer_digest=%016x was activated before the job under scorer_digest=%016x had ended; start it again"
+                            .formatted(pin.getScorerDigest(), job.getScorerDigest()));
+        }
+        if (pin.ruleVersion() < job.getRuleVersion()) {
+            throw new ShuntException(
+                    ErrorCode.CATALOG_UNAVAILABLE, "rule_version=%d is not active yet".formatted(job.getRuleVersion()));
+        }
+        Snapshot pinned = of(pin);
+        return new Snapshot(
+                job.getRuleVersion(),
+                job.getContentHash(),
+                job.getMatchingVersion(),
+                pinned.scorerDigest,
+                pinned.scorerNames,
+                pinned.onDemandScorers);
     }
 
     public static Snapshot of(PartQuery part) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
-import io.shunt.api.Limits;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.EventLoop;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionWindow {
     /** How far {@code scanned_at} may be ahead of the present. A later scan would pin its segment for too long. */
     public static final long MAX_FUTURE_MILLIS = 15 * 60_000;
-
-    private static final int RETENTION_TO_GRACE_RATIO = 128;
 
     private final EventLoop loop;
     private final long startOffsetMillis;
@@ -44,14 +41,8 @@ public final class RetentionWindow {
         increase = topology.getState().getRetentionIncrease();
     }
 
-    /**
-     * Returns the time before which scans may have expired at {@code presentMillis}, under this retention or an earlier one.
-     * The shortest retention bounds the effect of a wrong clock on the catalog leader.
-     */
     long getExpiredBeforeMillis(long presentMillis) {
-        return Math.max(
-                presentMillis - retentionMillis,
-                Math.min(increase.getExpiredBeforeMillis(), presentMillis - increase.getShortestRetentionMillis()));
+        return Topology.computeExpiredBeforeMillis(retentionMillis, increase, presentMillis);
     }
 
     /** Returns whether {@code slice} could skip rows that expired only because this node has missed an increase of the retention. */
@@ -68,9 +59,8 @@ public final class RetentionWindow {
         return retentionMillis;
     }
 
-    /** Returns how long scans stay readable after their retention, so that a sweep of the whole retention can finish. */
     public long getReadGraceMillis() {
-        return Math.min(retentionMillis / RETENTION_TO_GRACE_RATIO, Limits.MAX_DEADLINE.toMillis());
+        return Topology.computeReadGraceMillis(retentionMillis);
     }
 
     /** Returns the wall time at start plus the monotonic time since. */

@@ -3,6 +3,7 @@ package io.shunt.storage.row;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.wire.FeedFilter;
+import io.shunt.protocol.wire.RecallPageId;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class DecisionRows {
     /** The low half of the key of a row with a gap, which belongs to every partition of the feed. */
     public static final long GAP_KEY_LOW = 0;
 
+    /** That of a row with a page of a recall job, which belongs to no partition. */
+    public static final long RECALL_PAGE_KEY_LOW = -1;
+
     private static final byte DECISIONS = 0;
     private static final byte PROBE = 1;
     private static final byte FENCE = 2;
@@ -52,6 +56,11 @@ public final class DecisionRows {
         return UnsafeByteOperations.unsafeWrap(header.array());
     }
 
+    /** Returns the parcel hash under which a page of a recall job is indexed. */
+    public static int hashRecallPage(RecallPageId id) {
+        return ParcelHash.hashParcel(id.getRangeId() + "/" + id.getPageIndex());
+    }
+
     public static boolean isScan(byte[] rows, int offset) {
         return Rows.getLength(rows, offset) == Rows.HEADER_BYTES || rows[offset + Rows.HEADER_BYTES] > FENCE;
     }
@@ -66,11 +75,16 @@ public final class DecisionRows {
         return rows[offset + Rows.HEADER_BYTES] == DECISIONS;
     }
 
+    public static boolean isRecallPage(byte[] rows, int offset) {
+        return !isScan(rows, offset) && Rows.getKeyLow(rows, offset) == RECALL_PAGE_KEY_LOW;
+    }
+
     public static boolean isInPartition(byte[] rows, int offset, FeedFilter filter) {
         long keyLow = Rows.getKeyLow(rows, offset);
-        return filter.getPartitionCount() <= 1
-                || keyLow == GAP_KEY_LOW
-                || Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex();
+        return keyLow != RECALL_PAGE_KEY_LOW
+                && (filter.getPartitionCount() <= 1
+                        || keyLow == GAP_KEY_LOW
+                        || Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex());
     }
 
     /** Returns a view of the encoded batch of a decision row. */

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the parcel lookups, and the reads of the feed and of rule statistics. It has one step on the executor at a time, so the pages of sweeps wait
+ * Runs the parcel lookups, and the reads of the feed, rule statistics and recall results. It has one step on the executor at a time, so the pages of sweeps wait
  * for at most that one.
  */
 public final class HistoryReader {
@@ -67,6 +67,7 @@ public final class HistoryReader {
         Read read = switch (request.getQueryCase()) {
             case FEED -> new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId));
             case STATISTICS -> new StatisticsRead(groupId, request.getStatistics(), hitsBySealedSegment);
+            case RECALL_PAGE -> new RecallPageRead(groupId, request.getRecallPage());
             case PARCEL, QUERY_NOT_SET ->
                 new ParcelRead(
                         groupId, request.getParcel(), store.getAcceptedRange().getFromNanos());

@@ -48,7 +48,9 @@ public final class PageReader {
         MERGE,
         QUERY,
         /** For a joining member. Its page starts only when no other is waiting. */
-        COPY
+        COPY,
+        /** For a recall job, which has one page in flight. It waits as a copy does. */
+        JOB
     }
 
     private record SegmentRange(Segment segment, int startOffset, int endOffset) {}
@@ -97,7 +99,7 @@ public final class PageReader {
             SliceSource.@Nullable RowVisitor visitor,
             Priority priority,
             Consumer<@Nullable RowPage> onPage) {
-        boolean isForMerge = priority != Priority.QUERY;
+        boolean isForMerge = priority == Priority.MERGE || priority == Priority.COPY;
         RowCursor cursor = query.getCursor();
         long firstSecond =
                 Math.max(cursor.getSecond(), Rows.toEpochSecond(query.getRange().getFromNanos()));
@@ -138,7 +140,7 @@ public final class PageReader {
             switch (priority) {
                 case MERGE -> queuedReads.addFirst(read);
                 case QUERY -> queuedReads.addLast(read);
-                case COPY -> queuedCopyReads.addLast(read);
+                case COPY, JOB -> queuedCopyReads.addLast(read);
             }
             queuedBytes += read.byteCount();
             startReads();
@@ -152,6 +154,7 @@ public final class PageReader {
             case MERGE -> queuedBytes < 2 * MAX_QUEUED_BYTES;
             case QUERY -> !isBusy(query);
             case COPY -> queuedCopyReads.size() < MAX_QUEUED_COPY_PAGE_COUNT;
+            case JOB -> true;
         };
     }
 

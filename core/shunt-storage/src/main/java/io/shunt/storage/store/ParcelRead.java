@@ -14,20 +14,14 @@ import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.ParcelHash;
 import io.shunt.storage.row.Rows;
-import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the scans and records of one parcel, and all gaps. It keeps the earliest of them that fit into a page. */
-final class ParcelRead implements HistoryReader.Read {
+final class ParcelRead extends IndexedRead {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     /** A lookup continues by time, so the findings of one time are kept together up to this size. */
     private static final int MAX_SINGLE_TIME_BYTES = 8 << 20;
@@ -35,90 +29,34 @@ final class ParcelRead implements HistoryReader.Read {
     /** Selects the rows of every group. */
     static final int ANY_GROUP_ID = -1;
 
-    private static final int MAX_TABLES_PER_STEP = 64;
-    private static final int MAX_BLOCKS_PER_STEP = 64;
-
-    private record FoundBlock(Segment table, Extent extent) {}
-
-    private final Deque<FoundBlock> foundBlocks = new ArrayDeque<>();
-    private final int groupId;
     private final ParcelQuery query;
-    private final int parcelHash;
     private final long retainedFromNanos;
     private final long fromNanos;
     private final NavigableMap<Long, HistoryPage.Builder> findingsByNanos = new TreeMap<>();
     private final Map<Long, Integer> bytesByNanos = new HashMap<>();
     private long findingBytes;
     private long toNanos = Long.MAX_VALUE;
-    private int lastSegmentId;
-    private int endSegmentId = -1;
     private boolean hasHash;
 
     ParcelRead(int groupId, ParcelQuery query, long retainedFromNanos) {
-        this.groupId = groupId;
+        super(groupId, ParcelHash.hashParcel(query.getParcel()));
         this.query = query;
-        this.parcelHash = ParcelHash.hashParcel(query.getParcel());
         this.retainedFromNanos = retainedFromNanos;
         this.fromNanos = query.hasFrom() ? Rows.toEpochNanos(ScanCodec.decodeTime(query.getFrom())) : Long.MIN_VALUE;
     }
 
+    /** The time of a scan is its position in the answer, so a frequent parcel's page needs few of its blocks. */
     @Override
-    public HistoryReader.@Nullable Step planStep(NavigableMap<Integer, Segment> segmentById) {
-        if (endSegmentId < 0) {
-            endSegmentId = segmentById.isEmpty() ? 0 : segmentById.lastKey();
-        }
-        if (!foundBlocks.isEmpty()) {
-            return this::readFoundBlocks;
-        }
-        List<Segment> tables = new ArrayList<>();
-        for (Segment segment : segmentById.tailMap(lastSegmentId, false).values()) {
-            boolean hasGroup = segment.groupIds.contains(groupId);
-            boolean isCandidate = hasGroup
-                    && segment.table == null
-                    && (segment.hasDecisionGaps || segment.parcels.mayContain(parcelHash));
-            if (lastSegmentId >= endSegmentId
-                    || tables.size() == MAX_TABLES_PER_STEP
-                    || (isCandidate && !tables.isEmpty())) {
-                break;
-            }
-            lastSegmentId = segment.id;
-            if (isCandidate) {
-                int length = segment.length;
-                return blocks -> blocks.readRows(segment, 0, length, this::addRow);
-            }
-            if (hasGroup && segment.table != null) {
-                tables.add(segment);
-            }
-        }
-        return tables.isEmpty() ? null : blocks -> searchIndexes(tables, blocks);
-    }
-
-    private void searchIndexes(List<Segment> tables, BlockReader blocks) throws IOException {
-        for (Segment table : tables) {
-            for (Extent extent : blocks.findBlocks(table, parcelHash)) {
-                // The time of a scan is its position in the answer, so a frequent parcel's page needs few of its
-                // blocks.
-                boolean isSelected = extent.hasDecisions()
-                        || (query.getIncludesScans() && extent.maxNanos >= fromNanos && extent.minNanos < toNanos);
-                if (extent.groupId == groupId && isSelected) {
-                    foundBlocks.add(new FoundBlock(table, extent));
-                }
-            }
-        }
-        readFoundBlocks(blocks);
-    }
-
-    private void readFoundBlocks(BlockReader blocks) throws IOException {
-        for (int count = 0; count < MAX_BLOCKS_PER_STEP && !foundBlocks.isEmpty(); count++) {
-            FoundBlock block = foundBlocks.remove();
-            blocks.readRows(block.table(), block.extent().startOffset, block.extent().endOffset, this::addRow);
-        }
+    boolean needsBlock(Extent extent) {
+        return extent.hasDecisions()
+                || (query.getIncludesScans() && extent.maxNanos >= fromNanos && extent.minNanos < toNanos);
     }
 
     private void checkHash(int hash) {
         hasHash |= hash == parcelHash || hash == DecisionRows.GAP_HASH;
     }
 
+    @Override
     void addRow(byte[] rows, int offset) {
         long epochNanos = Rows.getEpochNanos(rows, offset);
         if ((Rows.getGroupId(rows, offset) != groupId && groupId != ANY_GROUP_ID) || epochNanos < retainedFromNanos) {

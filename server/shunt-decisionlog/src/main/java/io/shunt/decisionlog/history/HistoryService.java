@@ -26,6 +26,8 @@ import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.FeedRequest;
+import io.shunt.protocol.wire.RecallJobsRequest;
+import io.shunt.protocol.wire.RecallJobsResponse;
 import io.shunt.protocol.wire.StatisticsQuery;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.storage.write.QuorumWriter;
@@ -34,7 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Answers parcel lookups, rule statistics and the feed on one event loop of a coordinator, and passes other requests on. */
+/** Answers parcel lookups, rule statistics, the feed and reads of recall jobs on one event loop of a coordinator, and passes other requests on. */
 public final class HistoryService implements Component, AdminHandler {
     private static final int MAX_RUNNING_COUNT = 64;
     private static final int MAX_CONSUMER_COUNT = 256;
@@ -51,6 +53,7 @@ public final class HistoryService implements Component, AdminHandler {
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
     private int lookupCount;
     private int pollCount;
+    private int jobLookupCount;
 
     /** {@code admin} collects the coordinators' own records. The writer must get each topology before this component. */
     public HistoryService(
@@ -126,6 +129,7 @@ public final class HistoryService implements Component, AdminHandler {
                             reports -> countMatches(
                                     request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
+                case RECALL_JOBS -> lookUpRecallJobs(request.getRecallJobs(), deadlineNanos, onResponse, onFailure);
                 default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
             }
         } catch (ShuntException e) {
@@ -202,6 +206,29 @@ public final class HistoryService implements Component, AdminHandler {
             onPinned.run();
         });
         pinner.pinTopology(() -> isPinned.complete(true));
+    }
+
+    /** The coordinator has pinned the topology to authorize the request. */
+    private void lookUpRecallJobs(
+            RecallJobsRequest request,
+            long deadlineNanos,
+            Consumer<AdminResponse> onResponse,
+            Consumer<Failure> onFailure) {
+        checkCapacity(jobLookupCount, "reads of recall jobs");
+        jobLookupCount++;
+        Consumer<Failure> onLookupFailure = failure -> {
+            jobLookupCount--;
+            onFailure.accept(failure);
+        };
+        Consumer<RecallJobsResponse.Builder> onLookupResponse = response -> {
+            jobLookupCount--;
+            onResponse.accept(AdminResponse.newBuilder().setRecallJobs(response).build());
+        };
+        try {
+            new RecallJobLookup(topology, reader, deadlineNanos, onLookupResponse, onLookupFailure).start(request);
+        } catch (ShuntException e) {
+            onLookupFailure.accept(Failures.fromException(e));
+        }
     }
 
     private void readFeed(

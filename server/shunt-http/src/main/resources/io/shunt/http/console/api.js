@@ -47,6 +47,8 @@ export function fetchJson(path, parameters = {}, timeoutMillis = TIMEOUT_MILLIS)
 
 export const postJson = (path, body) => sendRequest(path, {method: 'POST', body: JSON.stringify(body)}, LONG_TIMEOUT_MILLIS);
 
+export const deleteJson = path => sendRequest(path, {method: 'DELETE'}, LONG_TIMEOUT_MILLIS);
+
 async function sendRequest(url, options, timeoutMillis) {
   const response = await fetch(url, {
     ...options,

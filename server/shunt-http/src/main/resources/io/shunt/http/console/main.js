@@ -7,13 +7,14 @@ import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
 import './parcels.js';
 import {loadProposals} from './proposals.js';
+import {loadRecalls} from './recalls.js';
 import {renderQueries} from './queries.js';
 import {loadRules, retryFailedLoads} from './rules.js';
 import './statistics.js';
 import {markStale, renderWarnings} from './warnings.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
-const LOADER_BY_VIEW = {overview: loadOverview, rules: loadRulesIfPermitted, proposals: loadProposals, parcels: null, audit: loadAuditTrail};
+const LOADER_BY_VIEW = {overview: loadOverview, rules: loadRulesIfPermitted, proposals: loadProposals, parcels: null, recalls: loadRecalls, audit: loadAuditTrail};
 
 let isOverviewDenied = false;
 let areRulesDenied = false;
@@ -21,6 +22,9 @@ let areRulesDenied = false;
 function getViewName() {
   if (!hasToken()) {
     return 'sign-in';
+  }
+  if (location.hash === '#recalls') {
+    return 'recalls';
   }
   if (location.hash === '#parcels' || areRulesDenied) {
     return 'parcels';
@@ -89,6 +93,8 @@ async function pollView() {
     await reportErrors(loadOverview);
   } else if (getViewName() === 'rules' && !document.hidden) {
     await retryFailedLoads();
+  } else if (getViewName() === 'recalls' && !document.hidden) {
+    await reportErrors(loadRecalls);
   }
   setTimeout(pollView, POLL_INTERVAL_MILLIS);
 }

@@ -43,6 +43,8 @@ public final class RowPipeline implements AdmissionController.Candidate {
     final long sequence;
     /** Identifies the query to the workers' scorers. All parts of a sweep have the same. */
     public final int queryHash;
+    /** The rows belong to a recall job, and get only the capacity that queries leave. */
+    final boolean isForJob;
 
     private final RowScheduler scheduler;
     private final PlanHistory history;
@@ -106,13 +108,15 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.queryHash = request.message().hasSweep()
                 ? Long.hashCode(request.message().getSweep().getQueryId())
                 : Objects.hash(request.key().requestId(), request.arrivalNanos());
+        this.isForJob = request.message().getSweep().getRecall().hasStep();
         this.stages = new PipelineStages(this, scheduler);
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas, results.getDeltaCache());
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
         this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane());
-        if (logicalPlan.defersOnDemandScorers()) {
-            // Its verdicts may be of other scores than another query's would be, so no query can wait for them.
+        if (logicalPlan.defersOnDemandScorers() || isForJob) {
+            // Its verdicts may be of other scores than another query's would be, or late, so no query can wait for
+            // them.
             reuse.releaseClaims();
         }
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
@@ -122,7 +126,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
     /** Throws {@code OVERLOADED} unless the lane has capacity for the planned rows. */
     public void admit(long nowNanos) {
-        scheduler.getAdmission().admit(this, nowNanos);
+        if (!isForJob) {
+            scheduler.getAdmission().admit(this, nowNanos);
+        }
     }
 
     /**
@@ -203,7 +209,14 @@ public final class RowPipeline implements AdmissionController.Candidate {
     /** Notes that further rows may be added. */
     public void reopenInput() {
         inputKnownNanos = RequestTimeline.NOT_REACHED;
-        scheduler.getAdmission().add(this);
+        addToBacklog();
+    }
+
+    /** Counts the rows in admission again, without a check. */
+    void addToBacklog() {
+        if (!isForJob) {
+            scheduler.getAdmission().add(this);
+        }
     }
 
     /** Applies one event. An exception fails this query and no other. */

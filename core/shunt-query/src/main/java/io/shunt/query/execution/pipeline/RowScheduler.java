@@ -25,6 +25,10 @@ public final class RowScheduler {
     private static final double MAX_LAST_BATCH_RATIO = 1.5;
     /** Join workers that are less busy score the rows for which no intake node is free. */
     private static final double MAX_LENDING_UTILIZATION = 0.6;
+    /** Above this utilization of a pool, recall jobs get one batch in the time of {@link #JOB_PAUSE_RATIO} batches. */
+    private static final double MAX_JOB_UTILIZATION = 0.7;
+
+    private static final int JOB_PAUSE_RATIO = 8;
 
     private final Lane lane;
     private final SchedulerConfig config;
@@ -36,6 +40,7 @@ public final class RowScheduler {
     private final RowQueue scoreQueue = new RowQueue();
     private final RowQueue joinQueue = new RowQueue();
     private long pipelineCount;
+    private long nextJobBatchNanos = Long.MIN_VALUE;
     private double meanQueuedRowCount = 1;
 
     public RowScheduler(
@@ -128,6 +133,7 @@ public final class RowScheduler {
                     precedingRowCount += head.getRows().size();
                     head = queue.getStages().higher(head);
                 }
+                case JOB_PAUSED -> head = queue.getStages().higher(head);
                 case NO_FREE_NODE, BATCH_NOT_FULL -> {
                     return;
                 }
@@ -138,6 +144,7 @@ public final class RowScheduler {
     private enum Outcome {
         SENT,
         BATCH_NOT_FULL,
+        JOB_PAUSED,
         /** The free workers are too slow for these rows, or lack their version. They may suit later rows. */
         NO_SUITABLE_NODE,
         NO_FREE_NODE
@@ -155,6 +162,7 @@ public final class RowScheduler {
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         if (outcome == Outcome.SENT
                 || outcome == Outcome.BATCH_NOT_FULL
+                || outcome == Outcome.JOB_PAUSED
                 || (outcome == Outcome.NO_FREE_NODE
                         && (prefersIntake
                                 ? isStillRunning(head) || isJoinPoolScarcer()
@@ -184,6 +192,9 @@ public final class RowScheduler {
 
     private Outcome dispatchToPool(
             NodePool pool, RowQueue queue, StageExecution head, Work allWork, double backlogNanos, long nowNanos) {
+        if (head.pipeline.isForJob && pool.getUtilization() > MAX_JOB_UTILIZATION && nowNanos < nextJobBatchNanos) {
+            return Outcome.JOB_PAUSED;
+        }
         Fragment fragment = createFragment(pool, head);
         Work work = fragment.hasJoin() ? allWork : allWork.withoutJoin();
         long maxBatchNanos = model.getMaxBatchNanos(pool, lane, head.pipeline.getTimeoutNanos());
@@ -216,6 +227,9 @@ public final class RowScheduler {
             stage = queue.getStages().higher(stage);
         }
         task.send(config.batchOverrunNanos, model.getScoreWaitNanos(fragment.scorers()));
+        if (head.pipeline.isForJob) {
+            nextJobBatchNanos = nowNanos + JOB_PAUSE_RATIO * maxBatchNanos;
+        }
         return Outcome.SENT;
     }
 

@@ -37,7 +37,7 @@ public final class VersionSwitch {
             ledger.discardDemands(nowNanos);
             pipeline.getScoreFailures().retryOnDemandFailures(nowNanos);
             if (ledger.getUnfinishedCount() > 0) {
-                scheduler.getAdmission().add(pipeline);
+                pipeline.addToBacklog();
             }
         }
     }
@@ -67,7 +67,7 @@ public final class VersionSwitch {
         pipeline.getReuse().offerRowsAgain(stages.listQueuedRows());
         ledger.checkCoverage();
         if (!pipeline.isFinished()) {
-            scheduler.getAdmission().add(pipeline);
+            pipeline.addToBacklog();
         }
     }
 
@@ -87,7 +87,7 @@ public final class VersionSwitch {
     private void restartRow(Row row, long nowNanos) {
         row.demand = null;
         row.reopenedDiscardCount = pipeline.getHistory().getDiscardCount();
-        scheduler.getAdmission().add(pipeline);
+        pipeline.addToBacklog();
         pipeline.startRow(row, nowNanos);
     }
 }

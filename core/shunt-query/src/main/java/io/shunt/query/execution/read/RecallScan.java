@@ -1,6 +1,7 @@
 package io.shunt.query.execution.read;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
@@ -15,6 +16,7 @@ import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.RecallQuery;
+import io.shunt.protocol.wire.RecallSlice;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
@@ -66,6 +68,11 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     private final RowIndex candidateIndex;
     private Pass pass;
+
+    /** A step of a job commits no further slice after this time. */
+    private long stepEndNanos;
+
+    private List<RecallSlice> unreadSlices = List.of();
 
     private long reservedDeltaBytes;
     private int rebaseCount;
@@ -140,6 +147,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     private void startPass() {
         loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
             pass.delta = delta;
+            stepEndNanos = computeStepEndNanos(deltas.nanoTime());
             var filter =
                     new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes());
             pipeline.getAdaptivePlan().startFilter(filter, deltas.nanoTime());
@@ -176,12 +184,43 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     }
 
     private void addGroup(ScanRange range) {
+        ScanSlice.Builder slice = ScanSlice.newBuilder()
+                .setSkipsExpiredRows(query.getSkipsExpiredRows())
+                .setRetentionMillis(topology.getState().getRetentionMillis());
+        ReplicaSet replicas = ReplicaSet.create(topology, range, tasks.getHealth(), random);
+        if (!query.hasStep()) {
+            reader.addGroup(replicas, slice, SliceRead.Mode.VERIFY);
+            return;
+        }
+        slice.setRequiredFrom(query.getStep().getRequiredFrom());
         reader.addGroup(
-                ReplicaSet.create(topology, range, tasks.getHealth(), random),
-                ScanSlice.newBuilder()
-                        .setSkipsExpiredRows(query.getSkipsExpiredRows())
-                        .setRetentionMillis(topology.getState().getRetentionMillis()),
+                replicas,
+                query.getStep().getSlicesList().stream()
+                        .map(unread -> RecallSlices.expandSlice(unread, replicas.range(), slice))
+                        .toList(),
                 SliceRead.Mode.VERIFY);
+    }
+
+    /** Each step loads the delta again, so it reads for several times as long as that took. */
+    private long computeStepEndNanos(long nowNanos) {
+        long readNanos =
+                Math.max(MILLISECONDS.toNanos(query.getStep().getMaxReadMillis()), 4 * (nowNanos - startNanos));
+        return nowNanos + Math.min(readNanos, (getDeadlineNanos() - nowNanos) / 3);
+    }
+
+    private void endStepAtLimit(long nowNanos) {
+        if (query.hasStep()
+                && (nowNanos >= stepEndNanos
+                        || pass.candidateCount >= query.getStep().getMaxCandidateCount())) {
+            unreadSlices = RecallSlices.mergeSlices(reader.listUnfinishedSlices());
+            reader.clear();
+            listedSlices.clear();
+        }
+    }
+
+    /** Returns what a step of a job has left for the next. */
+    public List<RecallSlice> getUnreadSlices() {
+        return unreadSlices;
     }
 
     @Override
@@ -225,6 +264,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     @Override
     public void addFilter(SliceRequest.Builder request) {
+        request.setMaxListedRowCount(query.getStep().getMaxCandidateCount());
         if (request.getListsRows() && pipeline.getPhysicalPlan().shape().filterSite() == Site.REPLICA) {
             request.setDelta(requireNonNull(pass.delta).encoding())
                     .addAllScorerNames(pipeline.getPlan().getSnapshot().scorerNames());
@@ -279,6 +319,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         requireNonNull(pipeline.getAdaptivePlan().findDeltaFilter())
                 .recordSlice(filtered.rowCount(), filtered.candidates().size());
         reader.removeRead(listedSlices.remove().read());
+        endStepAtLimit(nowNanos);
         if (!listedSlices.isEmpty()) {
             filterNextSlice();
         }

@@ -48,6 +48,10 @@ final class SliceRead {
                 group.replicas(), mode == Mode.COUNT ? 1 : group.replicas().getReadQuorum());
     }
 
+    ScanSlice getSlice() {
+        return slice;
+    }
+
     boolean isEnded() {
         return ended;
     }
@@ -139,7 +143,8 @@ final class SliceRead {
 
     void onRefusal(NodeModel node, ScanPage.Status status, long nowNanos) {
         // A slice that skips expired rows has only met a purge, and succeeds when it is repeated.
-        if (!ended && !(status == ScanPage.Status.OUTSIDE_RETENTION && slice.getSkipsExpiredRows())) {
+        boolean maySkipRows = slice.getSkipsExpiredRows() && !slice.hasRequiredFrom();
+        if (!ended && !(status == ScanPage.Status.OUTSIDE_RETENTION && maySkipRows)) {
             quorum.recordRefusal(node, status, nowNanos);
         }
     }

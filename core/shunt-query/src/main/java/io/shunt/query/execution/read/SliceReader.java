@@ -68,10 +68,21 @@ final class SliceReader {
     }
 
     void addGroup(ReplicaSet replicas, ScanSlice.Builder slice, SliceRead.Mode mode) {
+        addGroup(replicas, List.of(slice.setRange(replicas.range()).build()), mode);
+    }
+
+    void addGroup(ReplicaSet replicas, List<ScanSlice> slices, SliceRead.Mode mode) {
         var group = new Group(replicas, new ArrayList<>());
-        group.reads()
-                .add(new SliceRead(this, group, slice.setRange(replicas.range()).build(), mode));
+        slices.forEach(slice -> group.reads().add(new SliceRead(this, group, slice, mode)));
         groups.add(group);
+    }
+
+    /** Returns the slices that {@link #removeRead} has not removed. */
+    List<ScanSlice> listUnfinishedSlices() {
+        return groups.stream()
+                .flatMap(group -> group.reads().stream())
+                .map(SliceRead::getSlice)
+                .toList();
     }
 
     /** Abandons every unfinished slice. */

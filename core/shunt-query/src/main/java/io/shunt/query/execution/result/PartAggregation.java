@@ -133,7 +133,8 @@ public final class PartAggregation implements Aggregation {
     private static void addCounts(ResultSummary part, ResultSummary.Builder total) {
         total.setRowCount(total.getRowCount() + part.getRowCount())
                 .setInspectCount(total.getInspectCount() + part.getInspectCount())
-                .setBlockCount(total.getBlockCount() + part.getBlockCount());
+                .setBlockCount(total.getBlockCount() + part.getBlockCount())
+                .addAllUnreadSlices(part.getUnreadSlicesList());
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.delta.DeltaService;
@@ -203,6 +204,12 @@ final class PartExecution implements RowPipeline.Listener {
         return pipeline.isInputKnown()
                 ? Failures.create(ErrorCode.DEADLINE_EXCEEDED, PipelineDiagnostics.describeDelay(pipeline))
                 : scan.describeMissingInput();
+    }
+
+    /** Returns the fields of the result that only this class knows. */
+    ResultSummary.Builder createSummary() {
+        return ResultSummary.newBuilder()
+                .addAllUnreadSlices(scan instanceof RecallScan recall ? recall.getUnreadSlices() : List.of());
     }
 
     long getReadRowCount() {

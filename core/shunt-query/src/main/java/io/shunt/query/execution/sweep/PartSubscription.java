@@ -7,7 +7,6 @@ import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.QueryTrace;
-import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
@@ -52,6 +51,10 @@ public final class PartSubscription extends QueryExecution {
     void setPart(PartExecution newPart) {
         part = newPart;
         plan = newPart.getPlan();
+        if (newPart.getQuery().getRecall().hasStep()) {
+            // The workers may have dropped the job's version long ago.
+            pins.add(pin -> runStep(() -> newPart.advanceJoinVersion(Snapshot.of(pin), nanoTime())));
+        }
     }
 
     void sendResult(RowPipeline pipeline) {
@@ -61,7 +64,7 @@ public final class PartSubscription extends QueryExecution {
                 reusedRowCount = pipeline.getReuse().getReusedVerdictCount();
                 replanCount = pipeline.getHistory().getReplanCount();
                 respond(
-                        ResultSummary.newBuilder(),
+                        requireNonNull(part).createSummary(),
                         tracker.aggregateRows(pipeline, pipeline.getLedger().getRows()));
             }
         });

@@ -1,8 +1,10 @@
 package io.shunt.query.execution.sweep;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
@@ -131,13 +133,19 @@ public final class SweepExecution extends QueryExecution {
         List<String> previousCoordinators =
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
         List<ExchangeSource> previousSources = List.copyOf(sources);
-        Snapshot active = Snapshot.of(pin);
+        boolean isStep = query.getRecall().hasStep();
+        Snapshot active = isStep ? Snapshot.ofJob(query.getRecall().getStep().getSnapshot(), pin) : Snapshot.of(pin);
         Snapshot snapshot =
                 query.hasScorerDigest() ? active.withScorers(pin.topology(), query.getScorerDigest()) : active;
         partQuery = snapshot.scorerDigest() == active.scorerDigest()
                 ? query.toBuilder().clearScorerDigest().build()
                 : query;
-        plan = Planner.planSweep(query, snapshot, router.getTopology(), station -> selectHomeId(station, nowNanos));
+        // A step has one part, although its group may have several homes, because each part would leave other slices.
+        plan = Planner.planSweep(
+                query,
+                snapshot,
+                router.getTopology(),
+                station -> selectHomeId(isStep ? query.getStations(0) : station, nowNanos));
         checkScorerChange(pin);
         List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
         sources.clear();
@@ -160,19 +168,11 @@ public final class SweepExecution extends QueryExecution {
                 station, _ -> router.selectHomeId(station, request.getTimeoutNanos(), nowNanos));
     }
 
-    /** A recall scores with the active scorers only, so it would miss the scans whose verdicts other scorers decided. A preview compares no past verdicts. */
+    /** A preview compares no past verdicts. */
     private void checkScorerChange(Pin pin) {
         RecallQuery recall = query.getRecall();
-        long changeVersion = pin.topology().getState().getScorerChangeVersion();
-        if (query.hasRecall()
-                && recall.getSinceVersion() <= changeVersion
-                && recall.getProposal().isEmpty()
-                && !recall.getIgnoresScorerChange()) {
-            throw new ShuntException(
-                    ErrorCode.CONFIRMATION_REQUIRED,
-                    ("since_version=%d spans a change of scorers under rule_version=%d, and a recall cannot list the verdicts that this changed."
-                                    + " A sweep lists the scans that are flagged now. To list the effect of the rule changes alone, set ignore_scorer_change (--ignore-scorer-change)")
-                            .formatted(recall.getSinceVersion(), changeVersion));
+        if (query.hasRecall() && recall.getProposal().isEmpty() && !recall.getIgnoresScorerChange()) {
+            pin.topology().checkScorersUnchanged(recall.getSinceVersion());
         }
     }
 
@@ -195,7 +195,7 @@ public final class SweepExecution extends QueryExecution {
                         .addAllScorerNames(snapshot.scorerNames())
                         .addAllOnDemandScorerIndexes(snapshot.onDemandScorers().indexes())
                         .setTopologyEpoch(router.getTopology().getEpoch())
-                        .setTokenHash(requireNonNull(request.key().client().getTokenHash()))
+                        .setTokenHash(requireNonNullElse(request.key().client().getTokenHash(), ByteString.EMPTY))
                         .setCallId(query.getCallId()))
                 .build();
     }
