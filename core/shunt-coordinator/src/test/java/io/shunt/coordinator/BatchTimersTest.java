@@ -63,6 +63,25 @@ class BatchTimersTest {
         assertThat(getStageMicros("stored") - storedMicros).isBetween(1_000.0, 1_500.0);
     }
 
+    @Test
+    void backlogOfSmallScreensWaitsOnTheCoordinator() {
+        var busyCluster = TestCluster.createWarm("adaptive", Map.of("exchange_cpu_ms", "0.2"));
+        TestCluster.TestWorker slowWorker = busyCluster.workers.get("rule-0");
+        int maxTaskCount = 0;
+
+        for (int index = 0; index < 6_000; index++) {
+            slowWorker.cores = index < 4_000 ? 1 : 0.05;
+            busyCluster.screen(createScans(1), 300);
+            busyCluster.scheduler.runFor(Duration.ofNanos(125_000));
+            if (index >= 4_000 && index % 20 == 0) {
+                maxTaskCount =
+                        Math.max(maxTaskCount, busyCluster.workers.get("rule-1").getTaskCount());
+            }
+        }
+
+        assertThat(maxTaskCount).isBetween(1, 3);
+    }
+
     private double getStageMicros(String stage) {
         return cluster.coordinatorNode
                 .getContext()

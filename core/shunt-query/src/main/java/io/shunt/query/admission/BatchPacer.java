@@ -89,6 +89,11 @@ final class BatchPacer {
         return meanQueryCount > MAX_UNPACED_QUERY_COUNT;
     }
 
+    /** Returns how many rows of screens are expected within {@code durationNanos}. */
+    double predictRowCount(double durationNanos) {
+        return rowsPerNano * durationNanos;
+    }
+
     long getIntervalNanos() {
         return intervalNanos;
     }

@@ -75,6 +75,11 @@ public final class Batcher {
         return pacer.isPaced();
     }
 
+    /** Returns whether the rows of a screen that wait for {@code waitNanos} are likely to share their batch with later ones. */
+    public boolean expectsRowsWithin(double waitNanos) {
+        return pacer.predictRowCount(waitNanos) >= 1;
+    }
+
     /** Returns the interval between screens' batches of rows. */
     public long getRowIntervalNanos() {
         return (long) (ROW_DELAY_SHARE * getIntervalNanos());

@@ -38,9 +38,20 @@ public final class NodeSelector {
         this.random = random;
     }
 
-    /** {@code backlogNanos} is how long the rows of {@code head} would wait for the typical workers. */
+    /**
+     * Selects a worker for the leading rows of {@code head}.
+     *
+     * @param prefetchNanos the running time of which a worker's window has {@code window_batches} beyond its running batches
+     * @param backlogNanos how long the rows would wait for the typical workers
+     */
     Selection selectNode(
-            NodePool pool, StageExecution head, Fragment fragment, Work work, double backlogNanos, long nowNanos) {
+            NodePool pool,
+            StageExecution head,
+            Fragment fragment,
+            Work work,
+            double prefetchNanos,
+            double backlogNanos,
+            long nowNanos) {
         RowPipeline pipeline = head.pipeline;
         Snapshot snapshot = pipeline.getPlan().getSnapshot();
         Attempt replacedAttempt = head.getRows().getFirst().attempt;
@@ -58,6 +69,7 @@ public final class NodeSelector {
                 ? model.getScoreWaitNanos()
                 : Math.min(model.getScoreWaitNanos(), 2 * config.getStepNanos(pipeline.getTimeoutNanos()));
         long maxBatchNanos = model.getMaxBatchNanos(pool, pipeline.getLane(), pipeline.getTimeoutNanos());
+        double windowNanos = config.windowBatchCount * model.getWorkerShare() * (prefetchNanos + scoreWaitNanos);
         List<NodeModel> nodes = pool.getNodes();
         int firstIndex = random.nextInt(Math.max(1, nodes.size()));
         NodeModel bestNode = null;
@@ -68,10 +80,7 @@ public final class NodeSelector {
             int parallelism = node.getLoad().getParallelism();
             double queuedNanos =
                     node.getQueuedNanos(pipeline.getLane(), pipeline.getTiming().getDueNanos(nowNanos), nowNanos);
-            if (queuedNanos
-                            >= (parallelism - 1 + config.windowBatchCount * model.getWorkerShare())
-                                    * (maxBatchNanos + scoreWaitNanos)
-                    || node.isSuspect()) {
+            if (queuedNanos >= (parallelism - 1) * (maxBatchNanos + scoreWaitNanos) + windowNanos || node.isSuspect()) {
                 continue;
             }
             hasFreeNode = true;

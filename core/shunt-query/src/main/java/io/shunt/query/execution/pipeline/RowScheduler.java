@@ -207,11 +207,17 @@ public final class RowScheduler {
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
             return Outcome.BATCH_NOT_FULL;
         }
+        // Short batches only need to hide the round trip. A longer window would hold a backlog on the workers, and
+        // batches grow, and so get cheaper, only with the backlog that is here.
+        double prefetchNanos = isPaced && batchNanos < maxBatchNanos / 2.0 && batcher.expectsRowsWithin(batchNanos)
+                ? Math.min(pool.getRoundTripNanos(), (double) maxBatchNanos)
+                : (double) maxBatchNanos;
         // Equal batches leave no remainder of a row or two, which would cost a whole exchange.
         long batchCount = Math.max(1, Math.round(queuedNanos / batchNanos));
         batchNanos = queuedNanos / (double) batchCount;
         Work batchWork = work.multiply(batchNanos / pool.predictRunNanos(work));
-        NodeSelector.Selection selection = selector.selectNode(pool, head, fragment, batchWork, backlogNanos, nowNanos);
+        NodeSelector.Selection selection =
+                selector.selectNode(pool, head, fragment, batchWork, prefetchNanos, backlogNanos, nowNanos);
         NodeModel node = selection.node();
         if (node == null) {
             return selection.hasFreeNode() ? Outcome.NO_SUITABLE_NODE : Outcome.NO_FREE_NODE;
