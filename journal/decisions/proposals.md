@@ -18,7 +18,7 @@ In a trial of 0.3.0, one analyst's token deleted 1,999 sanctions rules in one ca
 ## One person with two tokens
 
 No record of who created a token separates an operator who creates tokens for two analysts from one who keeps both. Refusing the approver that the proposer created would also break a cluster with a single `admin`, which the external
-contract lets turn the setting on and off. So `require_approval` binds analysts, and makes an operator's bypass visible. `require_second_operator` makes a second operator repeat the requests that would allow one.
+contract lets turn the setting on and off. So `require_approval` binds analysts, and makes an operator's bypass visible. `require_second_operator` makes a second operator repeat the requests that would allow one, the publication of a scorer included, as that is code with the cluster's secret.
 Turning it on whenever two operator tokens exist was rejected: one operator can revoke the other, and revocations must never wait.
 
 ## What failed
@@ -26,6 +26,19 @@ Turning it on whenever two operator tokens exist was rejected: one operator can 
 - The first repair looked only at pending proposals. A recovery discards an unproven last version but keeps that command's other effects, so a proposal was `applied` without a version, and no alert fired.
 - The first recovery accepted a log that lacked an acknowledged approval, and only marked it. It now refuses, as for a version.
 - A listing said `applied` at the commit, before the activation. A caller who then screened could still get the old verdict. It now says so only if its own pin has the version.
+
+## Measured
+
+Real processes on three shared cores of a busy machine, one run each, with three catalog replicas and one rule worker.
+
+| Case | Result |
+| --- | --- |
+| A schedule of one rule, until a screen every 10 ms is blocked | 0.14 to 0.17 s after its time (four schedules, one of them 2 s after the leader was killed) |
+| The leader is killed or paused 10 ms before that time; 20 ms after it | 1.6 s; 0.5 s. Each became one version, and no screen with a deadline of 1 s failed |
+| 200,000 rules, with the command line | The approval took 6.3 s, and the diff over HTTP 0.6 s. The review with its effect on scans took 27 s, because each window sends the whole change |
+| A schedule that modifies all of them, across the loss of every catalog disk and a restore | It was active 9 s after its time, as seen by a poll every 2 s |
+
+Of 240 seeds of random faults with proposals, none broke a promise. One ended while the leader had just begun to repair a replica group, which the final check reports.
 
 ## Cost
 

@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.shunt.client.ClusterAdmin;
 import io.shunt.client.ScreenResult;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.query.cost.Optimizer;
 import io.shunt.query.plan.PhysicalPlan;
 import io.shunt.query.replan.Reoptimizer;
@@ -94,6 +95,21 @@ class ArchitectureTest {
         assertThat(listCallers(Optimizer.class, "optimize")).containsOnly(Reoptimizer.class.getName());
         assertThat(listCallers(Reoptimizer.Query.class, "applyPlan")).containsOnly(Reoptimizer.class.getName());
         assertThat(listCallers(Reoptimizer.Replaceable.class, "replace")).containsOnly(Reoptimizer.class.getName());
+    }
+
+    /** Any other class uses {@code CatalogState.createTopologyCommand}, without which its audit events would have no time. */
+    @Test
+    void onlyClassesThatRecordTheOriginPutATopologyIntoACommand() {
+        assertThat(listCallers(CatalogCommand.Builder.class, "setTopology"))
+                .filteredOn(name -> !name.startsWith("io.shunt.protocol.wire."))
+                .extracting(name -> name.substring(name.lastIndexOf('.') + 1))
+                .containsOnly(
+                        "CatalogState",
+                        "RequestEvaluator",
+                        "ProposalEvaluator",
+                        "Backups",
+                        "FirstTopology",
+                        "RecoveredState");
     }
 
     /** Returns the top-level classes that use the member {@code memberName} of {@code owner} or of a subtype. */

@@ -29,6 +29,10 @@ abstract class RoutedCall<T> extends Call<T> {
     private final Request request;
     private final @Nullable String station;
     private final List<Attempt> attempts = new ArrayList<>(2);
+
+    /** From the latest progress report, or empty. */
+    private String delayCause = "";
+
     private int attemptCount;
     private int failureCount;
     private @Nullable Failure lastRefusal;
@@ -115,7 +119,7 @@ abstract class RoutedCall<T> extends Call<T> {
             onFailure(attempt, message.getResponse().getFailure());
         } else if (message.hasProgress()) {
             if (attempt.isRunning()) {
-
+                delayCause = message.getProgress().getDelayCause();
                 onProgress(attempt, message.getProgress());
             }
         } else {
@@ -256,7 +260,11 @@ abstract class RoutedCall<T> extends Call<T> {
             return context.isWaiting(this) ? "cause=connection: no coordinator was connected" : super.describeDelay();
         }
         Attempt attempt = attempts.getLast();
-        return (attempt.getLink().getHeardAtNanos() > (attempt.getStartNanos() + nanoTime()) / 2
+        boolean isResponsive = attempt.getLink().getHeardAtNanos() > (attempt.getStartNanos() + nanoTime()) / 2;
+        if (isResponsive && !delayCause.isEmpty()) {
+            return delayCause;
+        }
+        return (isResponsive
                         ? "cause=queue: coordinator=%s was responsive, after attempt_count=%d"
                         : "cause=silence: coordinator=%s was silent, after attempt_count=%d")
                 .formatted(attempt.getLink().getId(), attemptCount);

@@ -2,6 +2,9 @@ package io.shunt.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.shunt.api.ShuntException;
 import io.shunt.client.ShuntClient;
 import io.shunt.json.JsonInput;
@@ -20,7 +23,7 @@ final class Exchange {
     private final Route route;
     private final @Nullable ShuntClient client;
     private final Map<String, List<String>> parameters;
-    private final @Nullable String idempotencyKey;
+    private final HttpHeaders headers;
     private final RequestBody body;
     private final Executor bulkExecutor;
     private final long arrivalNanos;
@@ -32,14 +35,14 @@ final class Exchange {
             Route route,
             @Nullable ShuntClient client,
             Map<String, List<String>> parameters,
-            @Nullable String idempotencyKey,
+            HttpHeaders headers,
             RequestBody body,
             Executor bulkExecutor,
             long arrivalNanos) {
         this.route = route;
         this.client = client;
         this.parameters = parameters;
-        this.idempotencyKey = idempotencyKey;
+        this.headers = headers;
         this.body = body;
         this.bulkExecutor = bulkExecutor;
         this.arrivalNanos = arrivalNanos;
@@ -89,7 +92,12 @@ final class Exchange {
 
     @Nullable
     String findIdempotencyKey() {
-        return idempotencyKey;
+        return headers.get(IDEMPOTENCY_KEY_HEADER);
+    }
+
+    /** A caller that gives gzip a weight gets no compression, which it must accept too. */
+    boolean acceptsGzip() {
+        return headers.containsValue(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP, /* ignoreCase= */ true);
     }
 
     RequestBody getBody() {

@@ -10,12 +10,17 @@ import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.MetricsRequest;
 import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.protocol.wire.TracesRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.zip.GZIPOutputStream;
 
 /** Readiness, status, metrics and traces. */
 final class MonitoringRoutes {
@@ -46,9 +51,24 @@ final class MonitoringRoutes {
         return callAdmin(
                 exchange,
                 AdminRequest.newBuilder().setMetrics(MetricsRequest.newBuilder().setAllNodes(allNodes)),
-                response -> Reply.ofBytes(
-                        PrometheusText.CONTENT_TYPE,
-                        PrometheusText.format(response.getMetrics(), allNodes).getBytes(UTF_8)));
+                response -> {
+                    byte[] text = PrometheusText.format(response.getMetrics(), allNodes)
+                            .getBytes(UTF_8);
+                    return exchange.acceptsGzip()
+                            ? Reply.ofBytes(PrometheusText.CONTENT_TYPE, compressBytes(text))
+                                    .withHeaders(Map.of("Content-Encoding", "gzip"))
+                            : Reply.ofBytes(PrometheusText.CONTENT_TYPE, text);
+                });
+    }
+
+    private static byte[] compressBytes(byte[] content) {
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed)) {
+            output.write(content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return compressed.toByteArray();
     }
 
     private static CompletableFuture<Reply> getStatus(Exchange exchange) {

@@ -109,7 +109,7 @@ final class Router {
                             route,
                             client == null || traceParent == null ? client : client.withTraceParent(traceParent),
                             route.addPathParameter(uri.path(), uri.parameters()),
-                            request.headers().get(Exchange.IDEMPOTENCY_KEY_HEADER),
+                            request.headers(),
                             body,
                             bulkExecutor,
                             arrivalNanos),

@@ -21,8 +21,11 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +41,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -630,6 +634,22 @@ class HttpContractIT {
         api.post("/v1/nodes/resume", "{\"id\": \"rule-1\"}").assertSuccess();
         api.post("/v1/nodes/remove", "{\"id\": \"rule-9\"}").assertSuccess();
         api.post("/v1/nodes/drain", "{\"id\": \"rule-9\"}").assertError(400, "INVALID_ARGUMENT");
+    }
+
+    @Test
+    void compressesMetricsOnRequest() throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(ApiCaller.getBaseUrl(CLUSTER, "coordinator-0") + "/metrics/cluster"))
+                .header("Authorization", "Bearer " + CLUSTER.getDirectory().readToken())
+                .header("Accept-Encoding", "br, gzip")
+                .build();
+
+        HttpResponse<InputStream> response = ApiCaller.HTTP.send(request, HttpResponse.BodyHandlers.ofInputStream());
+
+        assertThat(response.headers().firstValue("Content-Encoding")).contains("gzip");
+        try (var input = new GZIPInputStream(response.body())) {
+            assertThat(new String(input.readAllBytes(), UTF_8)).contains("shunt_node_up");
+        }
     }
 
     @Test

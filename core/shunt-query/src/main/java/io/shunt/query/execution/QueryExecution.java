@@ -223,8 +223,13 @@ public abstract class QueryExecution implements EndedQuery {
 
     public final void sendProgress(long nowNanos) {
         progressSentNanos = nowNanos;
+        // A part's root names its own cause.
+        boolean isLate = nowNanos - request.arrivalNanos() > request.deadlineNanos() - nowNanos;
+        boolean describesDelay = isLate && (!isSweep() || request.key().client().getTokenHash() != null);
         request.send(ClientMessage.newBuilder()
                 .setProgress(Progress.newBuilder()
+                        .setDelayCause(
+                                describesDelay ? describeTimeout(nowNanos).getMessage() : "")
                         .setRequestId(request.key().requestId())
                         .setRuleVersion(getRuleVersion())
                         .setReadRowCount(getReadRowCount())
