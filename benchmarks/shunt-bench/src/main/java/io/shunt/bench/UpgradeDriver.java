@@ -7,6 +7,7 @@ import io.shunt.workload.fault.FaultMark;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -25,6 +26,9 @@ public final class UpgradeDriver implements AutoCloseable {
     private static final String RESTART_PREFIX = "restart-node ";
 
     private static final int MAX_ATTEMPT_COUNT = 5;
+
+    /** It grows with each attempt, so that a node that a fault has killed can return. */
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
     private record Release(Installation installation, Installation.NodeCommands commands) {}
 
@@ -77,6 +81,7 @@ public final class UpgradeDriver implements AutoCloseable {
                 if (attemptCount == MAX_ATTEMPT_COUNT) {
                     throw new IOException("the command of the %s stopped %d times".formatted(name, attemptCount));
                 }
+                Thread.sleep(RETRY_DELAY.multipliedBy(attemptCount));
             }
         } finally {
             double endS = (double) (System.nanoTime() - originNanos) / 1e9;

@@ -26,6 +26,8 @@ final class GatedFeatures {
                 new Feature("rules statistics", "ivory"),
                 new Feature("sweep --from=1h --scorer-digest=" + scorerDigest, "block"),
                 new Feature("scorers publish " + clusterRoot.resolve("cluster.yaml"), scorerDigest + " is published"),
+                new Feature("recalls start --since-version=1 --wait", "succeeded"),
+                new Feature("rules import " + ruleFile + " --source=recalled --recall", "Started a recall job"),
                 new Feature("token create expiring --role=monitor --expires=1d", "\n"),
                 new Feature("cluster set require_approval=true", "require_approval=true"),
                 new Feature("audit", "token_created"));
