@@ -25,6 +25,8 @@ Turning it on whenever two operator tokens exist was rejected: one operator can 
 
 - The first repair looked only at pending proposals. A recovery discards an unproven last version but keeps that command's other effects, so a proposal was `applied` without a version, and no alert fired.
 - The first recovery accepted a log that lacked an acknowledged approval, and only marked it. It now refuses, as for a version.
+- A replacement without a base may delete a rule if another keeps its ban. A later deletion of that other rule touched none of the proposal's, so the approval removed a ban that the proposer had not seen. Such a proposal now needs its exact base.
+- Checks for conflicts shared one limit with activations, and they wait behind a large import, so eight of them held back a ban that was due.
 - A listing said `applied` at the commit, before the activation. A caller who then screened could still get the old verdict. It now says so only if its own pin has the version.
 
 ## Measured

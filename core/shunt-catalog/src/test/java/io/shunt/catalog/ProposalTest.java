@@ -150,6 +150,31 @@ class ProposalTest {
     }
 
     @Test
+    void replacementWithoutABaseConflictsOnceTheRuleThatKeptABanIsDeleted() {
+        cluster.change(List.of(TestCluster.createRule("unseen", "ivory")), List.of());
+        RuleChange replacement =
+                RuleChange.mergeRules(new RuleSet(0, List.of()), List.of(TestCluster.createRule("ivory", "ivory")));
+        long id = fixture.propose(CatalogCodec.encodeChange(replacement), null);
+        cluster.callSuccessfully(createDeletion("ivory"));
+
+        fixture.assertFails(createApproval(id, ""), BOB, ErrorCode.VERSION_CONFLICT, "conflicted");
+
+        assertThat(fixture.listRuleIds()).containsExactly("unseen");
+    }
+
+    @Test
+    void checksThatWaitForTheCompilationThreadDelayNoDueBan() {
+        IntStream.range(0, 10).forEach(index -> fixture.schedule(createUpsert("later" + index), Duration.ofHours(1)));
+        cluster.change(TestCluster.createRules("rule", 4_000), List.of());
+        cluster.compilationNanos = SECONDS.toNanos(20);
+
+        fixture.schedule(createUpsert("ban"), Duration.ofSeconds(3));
+        cluster.scheduler.runFor(Duration.ofMillis(3_200));
+
+        assertThat(fixture.listRuleIds()).contains("ban");
+    }
+
+    @Test
     void approvalConflictsWithARuleThatWasChangedAndRestored() {
         long id = fixture.propose(createDeletion("ivory"), null);
         cluster.callSuccessfully(createDeletion("ivory"));

@@ -90,6 +90,7 @@ final class ReplacementResolver {
                 "a list that is long enough to be truncated by a spreadsheet loses items",
                 LongLists.findShortenedRuleIds(diff));
         if (exportedVersion == null && options.getSource().isEmpty()) {
+            change.markDependsOnOtherRules();
             addUnseenBanConflict(diff, author);
         }
     }

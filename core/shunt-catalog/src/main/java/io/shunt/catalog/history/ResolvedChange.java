@@ -23,6 +23,7 @@ final class ResolvedChange {
     private final RuleTable base;
     private final SortedMap<String, Entry> entryById = new TreeMap<>();
     private final List<String> conflicts = new ArrayList<>();
+    private boolean dependsOnOtherRules;
 
     ResolvedChange(RuleTable base) {
         this.base = base;
@@ -55,6 +56,15 @@ final class ResolvedChange {
         if (!ids.isEmpty()) {
             addConflict(description + ": " + formatIds(ids));
         }
+    }
+
+    /** Records that the diff may remove a rule only because an unchanged one keeps its ban. */
+    void markDependsOnOtherRules() {
+        dependsOnOtherRules = true;
+    }
+
+    boolean dependsOnOtherRules() {
+        return dependsOnOtherRules;
     }
 
     List<String> getConflicts() {

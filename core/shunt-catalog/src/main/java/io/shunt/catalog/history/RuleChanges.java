@@ -43,8 +43,9 @@ public final class RuleChanges {
      *
      * @param command appends its version
      * @param refusals the confirmations that the request lacks; {@code command} must not be appended unless this is empty
+     * @param dependsOnOtherRules whether a later change of any rule could make the diff remove a ban that its author has not seen
      */
-    public record Evaluation(CatalogCommand command, List<Failure> refusals) {
+    public record Evaluation(CatalogCommand command, List<Failure> refusals, boolean dependsOnOtherRules) {
         /** Returns {@code command}, or throws the first refusal. */
         public CatalogCommand requireCommand() {
             if (!refusals.isEmpty()) {
@@ -76,7 +77,8 @@ public final class RuleChanges {
                     .setCreatedAtMillis(wallTimeMillis);
             CatalogCommand command = createCommand(base, change, version, ChangeResolver.restoresStoredRules(options));
             int ruleCount = command.getVersions(0).getInfo().getRuleCount();
-            return new Evaluation(command, listRefusals(base, options, change, ruleCount));
+            return new Evaluation(
+                    command, listRefusals(base, options, change, ruleCount), change.dependsOnOtherRules());
         });
     }
 
@@ -105,7 +107,9 @@ public final class RuleChanges {
                             .setApprover(proposal.getApprover());
                     // Its items were checked when it was proposed, and it may be a revert or a rollback.
                     return new Evaluation(
-                            createCommand(base, change, version, /* restoresStoredRules= */ true), List.of());
+                            createCommand(base, change, version, /* restoresStoredRules= */ true),
+                            List.of(),
+                            /* dependsOnOtherRules= */ false);
                 })
                 .command();
     }

@@ -91,9 +91,9 @@ public final class ProposalEvaluator {
             }
             return new Finished(original);
         }
-        StoredVersion version = RuleChanges.evaluateChange(state, state.headVersion(), table, request, wallTimeMillis)
-                .requireCommand()
-                .getVersions(0);
+        RuleChanges.Evaluation evaluation =
+                RuleChanges.evaluateChange(state, state.headVersion(), table, request, wallTimeMillis);
+        StoredVersion version = evaluation.requireCommand().getVersions(0);
         if (change.getSkipsEmptyDiff() && version.getDelta().isEmpty()) {
             return new Finished(ProposalRecord.newBuilder()
                     .setBaseVersion(state.headVersion())
@@ -112,7 +112,7 @@ public final class ProposalEvaluator {
                 .setBaseVersion(state.headVersion())
                 .setBaseContentHash(state.getContentHash(state.headVersion()))
                 .setRecall(change.getChange().getRecall())
-                .setRequiresBase(change.getChange().hasBaseVersion())
+                .setRequiresBase(change.getChange().hasBaseVersion() || evaluation.dependsOnOtherRules())
                 .setAddedCount(version.getInfo().getAddedCount())
                 .setModifiedCount(version.getInfo().getModifiedCount())
                 .setDeletedCount(version.getInfo().getDeletedCount())

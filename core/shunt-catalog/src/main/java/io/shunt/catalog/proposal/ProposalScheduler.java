@@ -28,6 +28,9 @@ public final class ProposalScheduler {
     /** The requests share the leader's capacity with the clients' rule changes. */
     private static final int MAX_UNFINISHED_COUNT = 8;
 
+    /** A check can wait behind a large change, so it starts only below this count, and leaves the rest to activations. */
+    private static final int MAX_UNFINISHED_COUNT_FOR_CHECKS = 2;
+
     private final ReplicaContext replica;
     private final Submitter submitter;
     private final Set<Long> unfinishedIds = new HashSet<>();
@@ -36,6 +39,9 @@ public final class ProposalScheduler {
     private final Map<Long, Long> checkedVersionById = new HashMap<>();
 
     private boolean isTickScheduled;
+
+    /** Whether a limit has kept a proposal from being settled since the last pass began. */
+    private boolean hasBacklog;
 
     public interface Submitter {
         /** {@code onFinished} runs exactly once, with whether the request succeeded. */
@@ -102,30 +108,32 @@ public final class ProposalScheduler {
         checkedVersionById
                 .keySet()
                 .retainAll(scheduled.stream().map(ProposalRecord::getId).toList());
-        ProposalRepairs.listOutdatedIds(state).forEach(id -> submitSettlement(id, state.headVersion()));
+        hasBacklog = false;
+        ProposalRepairs.listOutdatedIds(state).forEach(id -> submitSettlement(id, MAX_UNFINISHED_COUNT));
         scheduled.stream()
                 .filter(this::isDue)
-                .forEach(proposal -> submitSettlement(proposal.getId(), state.headVersion()));
+                .forEach(proposal -> submitSettlement(proposal.getId(), MAX_UNFINISHED_COUNT));
         scheduled.stream()
                 .filter(proposal -> getCheckedVersion(proposal.getId()) < state.headVersion())
                 .sorted(Comparator.comparingLong(proposal -> getCheckedVersion(proposal.getId())))
-                .forEach(proposal -> submitSettlement(proposal.getId(), state.headVersion()));
+                .forEach(proposal -> submitSettlement(proposal.getId(), MAX_UNFINISHED_COUNT_FOR_CHECKS));
     }
 
-    private void submitSettlement(long id, long headVersion) {
-        if (unfinishedIds.size() == MAX_UNFINISHED_COUNT || !unfinishedIds.add(id)) {
+    private void submitSettlement(long id, int maxUnfinishedCount) {
+        hasBacklog |= unfinishedIds.size() >= maxUnfinishedCount;
+        if (unfinishedIds.size() >= maxUnfinishedCount || !unfinishedIds.add(id)) {
             return;
         }
+        long headVersion = replica.getState().headVersion();
         CatalogRequest request = CatalogRequest.newBuilder()
                 .setSettleProposal(SettleProposal.newBuilder().setId(id).setCheckedVersion(getCheckedVersion(id)))
                 .build();
         submitter.submitRequest(request, hasSucceeded -> {
-            boolean wasFull = unfinishedIds.size() == MAX_UNFINISHED_COUNT;
             unfinishedIds.remove(id);
             if (hasSucceeded) {
                 checkedVersionById.put(id, headVersion);
             }
-            if (hasSucceeded && wasFull) {
+            if (hasSucceeded && hasBacklog) {
                 replica.getLoop().execute(this::settleProposals);
             }
         });

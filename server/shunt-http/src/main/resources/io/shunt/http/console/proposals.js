@@ -52,7 +52,7 @@ function enableActions(state) {
   ['reject-proposal', 'preview-proposal'].forEach(id => setEnabled(id, PENDING_STATES.includes(state)));
 }
 
-/** The buttons act only on a proposal whose diff is on display. */
+/** A proposal can be approved only while its diff is on display. */
 async function selectProposal(id, offset) {
   const current = selection = {id, offset};
   renderList();
@@ -64,6 +64,8 @@ async function selectProposal(id, offset) {
   if (current === selection) {
     if (error) {
       replaceContent('proposal-diff', createFailureNotice(error));
+      // A recovery may have lost its base.
+      setEnabled('reject-proposal', true);
     } else {
       renderProposal(proposal, offset);
     }
