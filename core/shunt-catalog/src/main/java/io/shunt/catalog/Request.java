@@ -23,7 +23,8 @@ public final class Request {
     private final ByteString payload;
     private final ChangeCache changeCache = new ChangeCache();
     private final List<StagedChange> stagedChanges = new ArrayList<>();
-    private @Nullable ByteString contentHash;
+    private boolean needsCompiledDelta = true;
+private @Nullable ByteString contentHash;
 
     Request(ForwardedRequest forwarded, ByteString payload) {
         this.forwarded = forwarded;
@@ -72,6 +73,15 @@ public final class Request {
     List<StagedChange> getStagedChanges() {
         return stagedChanges;
     }
+
+/** Returns whether enough workers lack the last staged change for its log entry to carry the compiled rules. */
+boolean needsCompiledDelta() {
+return needsCompiledDelta;
+}
+
+void setNeedsCompiledDelta(boolean isNeeded) {
+needsCompiledDelta = isNeeded;
+}
 
     /** Returns the key under which a change of the rules or of a proposal takes effect at most once. */
     public String getKey() {

@@ -443,7 +443,8 @@ final class RequestServer {
         }
         stagedWrite = write;
         compiledCall = write.call().equals(compiledCall) ? null : compiledCall;
-        activator.stageChange(change, () -> {
+        activator.stageChange(change, hasFewStragglers -> {
+write.request().setNeedsCompiledDelta(!hasFewStragglers);
             writeQueue.add(write);
             update();
         });

@@ -1,5 +1,7 @@
 package io.shunt.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.shunt.protocol.wire.CatalogCommand;
 import static io.shunt.catalog.TestCluster.createRule;
 import static io.shunt.catalog.TestCluster.createRules;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,7 +102,19 @@ class StagedChangeTest {
         assertWorkersMatch("ban word7", "ban", "rule7");
     }
 
-    @Test
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void logEntryHasTheCompiledRulesOnlyForStragglers(boolean hasStraggler) {
+var _ = cluster.network.drop((_, receiverId, envelope) -> hasStraggler && receiverId.equals("rule-0") && RuleSubscription.getCarriedVersion(envelope) > 0);
+cluster.workerById.values().forEach(worker -> worker.setLoadSource(() -> WorkerLoad.newBuilder().setSpeed(1).setParallelism(1).build()));
+
+CatalogCommand command = CatalogCodec.parse(CatalogCommand.parser(), cluster.proposeWithoutCommit(CatalogCodec.encodeChange(RuleChange.of(LARGE_RULES, List.of()))));
+
+assertThat(command.hasStagedCommit()).isTrue();
+assertThat(command.hasCompiledDelta()).isEqualTo(hasStraggler);
+}
+
+@Test
     void newLeaderCommitsAChangeThatItsPredecessorStaged() {
         CompletableFuture<CatalogResponse> large = startLargeChange();
 

@@ -51,7 +51,10 @@ public final class Activator {
     /** Even a saturated fleet may lose this share of its capacity. */
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
-    /** A wait ends after this long, and longer for a large change, even if that costs misses. */
+    /** The share of the capacity that may compile a staged change itself, if that halves the log entry. */
+private static final double MAX_STRAGGLER_SHARE = 0.1;
+
+/** A wait ends after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
@@ -126,9 +129,15 @@ public final class Activator {
         }
     }
 
-    /** {@code onStaged} is null once it has run. */
-    private record Staging(
-            StagedChange change, Wait holderWait, @Nullable Runnable onStaged) {}
+    /** Learns that a staged change may be committed. */
+@FunctionalInterface
+public interface StagingListener {
+/** {@code hasFewStragglers} tells that nearly all workers have the index, and so will fetch nothing after the commit. */
+void onStaged(boolean hasFewStragglers);
+}
+
+/** {@code onStaged} is null once it has run. */
+private record Staging(StagedChange change, Wait holderWait, @Nullable StagingListener onStaged) {}
 
     public Activator(ReplicaContext replica) {
         this.replica = replica;
@@ -141,7 +150,7 @@ public final class Activator {
     }
 
     /** Offers {@code change} to the workers, in place of any earlier one. {@code onStaged} never runs within this call. */
-    public void stageChange(StagedChange change, Runnable onStaged) {
+    public void stageChange(StagedChange change, StagingListener onStaged) {
         long deadlineNanos =
                 replica.getLoop().nanoTime() + BASE_TIMEOUT_NANOS + computeAllowanceNanos(change.version());
         staging = new Staging(
@@ -206,7 +215,10 @@ public final class Activator {
         if (staging != null
                 && staging.onStaged() != null
                 && staging.holderWait().canEnd(now)) {
-            replica.getLoop().execute(staging.onStaged());
+            JoinWorkers.Capacity capacity = workers.measureCapacity(staging.holderWait().isHolder);
+boolean hasFewStragglers = capacity.holderCores() > (1 - MAX_STRAGGLER_SHARE) * capacity.totalCores();
+StagingListener listener = staging.onStaged();
+replica.getLoop().execute(() -> listener.onStaged(hasFewStragglers));
             staging = new Staging(staging.change(), staging.holderWait(), null);
         }
         if (!isTickScheduled) {
