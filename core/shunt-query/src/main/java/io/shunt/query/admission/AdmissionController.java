@@ -1,5 +1,6 @@
 package io.shunt.query.admission;
 
+import io.shunt.query.cost.Lane;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.CostModel;
@@ -32,7 +33,8 @@ public final class AdmissionController {
     /** Refusing the newcomer also saves its reads and scores. */
     private static final double NEWCOMER_SAVING_RATIO = 2;
 
-    private final SchedulerConfig config;
+    private final Lane lane;
+private final SchedulerConfig config;
     private final CostModel model;
     private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
@@ -79,7 +81,8 @@ public final class AdmissionController {
 
     private record Entry(Candidate query, double drainNanos, double savingNanos) {}
 
-    public AdmissionController(SchedulerConfig config, CostModel model) {
+    public AdmissionController(Lane lane, SchedulerConfig config, CostModel model) {
+this.lane = lane;
         this.config = config;
         this.model = model;
     }
@@ -131,7 +134,7 @@ public final class AdmissionController {
 
     /** The last rows of a query wait on their workers, and may need a replacement. */
     private long getMarginNanos(Candidate query) {
-        return Math.min(config.getStepNanos(query.getTimeoutNanos()), 4 * config.maxBatchNanos);
+        return Math.min(config.getStepNanos(query.getTimeoutNanos()), 4 * model.getMaxBatchNanos(model.getJoinPool(), lane, query.getTimeoutNanos()));
     }
 
     /** Returns the longest drain time that {@code query} allows. It always covers the rows that wait in scorers, and some to replace them. */

@@ -5,6 +5,7 @@ import static io.shunt.query.Fixtures.MILLISECOND;
 import static io.shunt.query.Fixtures.createCostModel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.query.cost.Lane;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** The four workers join 10 rows in a millisecond. */
 class AdmissionControllerTest {
-    private final AdmissionController admission = new AdmissionController(CONFIG, createCostModel());
+    private final AdmissionController admission = new AdmissionController(Lane.SWEEP, CONFIG, createCostModel());
     private final List<Query> admittedQueries = new ArrayList<>();
     private final List<Query> shedQueries = new ArrayList<>();
     private long nowNanos;

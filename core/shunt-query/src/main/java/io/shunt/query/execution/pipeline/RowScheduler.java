@@ -56,7 +56,7 @@ public final class RowScheduler {
         this.model = model;
         this.selector = selector;
         this.tasks = tasks;
-        this.admission = new AdmissionController(config, model);
+        this.admission = new AdmissionController(lane, config, model);
     }
 
     Lane getLane() {
