@@ -24,7 +24,7 @@ public final class Request {
     private final ChangeCache changeCache = new ChangeCache();
     private final List<StagedChange> stagedChanges = new ArrayList<>();
     private boolean needsCompiledDelta = true;
-private @Nullable ByteString contentHash;
+    private @Nullable ByteString contentHash;
 
     Request(ForwardedRequest forwarded, ByteString payload) {
         this.forwarded = forwarded;
@@ -74,14 +74,14 @@ private @Nullable ByteString contentHash;
         return stagedChanges;
     }
 
-/** Returns whether enough workers lack the last staged change for its log entry to carry the compiled rules. */
-boolean needsCompiledDelta() {
-return needsCompiledDelta;
-}
+    /** Returns whether enough workers lack the last staged change for its log entry to carry the compiled rules. */
+    boolean needsCompiledDelta() {
+        return needsCompiledDelta;
+    }
 
-void setNeedsCompiledDelta(boolean isNeeded) {
-needsCompiledDelta = isNeeded;
-}
+    void setNeedsCompiledDelta(boolean isNeeded) {
+        needsCompiledDelta = isNeeded;
+    }
 
     /** Returns the key under which a change of the rules or of a proposal takes effect at most once. */
     public String getKey() {

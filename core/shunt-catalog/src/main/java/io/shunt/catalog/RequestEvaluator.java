@@ -201,9 +201,9 @@ final class RequestEvaluator {
         List<StagedChange> staged = request.getStagedChanges();
         if (!staged.isEmpty() && staged.getLast().leadsTo(state, version)) {
             command.setStagedCommit(staged.getLast().describeCommit(version));
-if (!request.needsCompiledDelta()) {
-command.clearCompiledDelta();
-}
+            if (!request.needsCompiledDelta()) {
+                command.clearCompiledDelta();
+            }
         } else if (staged.size() < MAX_STAGING_COUNT && StagedChange.needsStaging(state, evaluated)) {
             checkToken(state, request);
             return new Decision.Stage(StagedChange.create(state, evaluated));

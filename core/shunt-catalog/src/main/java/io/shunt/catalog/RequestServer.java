@@ -444,7 +444,7 @@ final class RequestServer {
         stagedWrite = write;
         compiledCall = write.call().equals(compiledCall) ? null : compiledCall;
         activator.stageChange(change, hasFewStragglers -> {
-write.request().setNeedsCompiledDelta(!hasFewStragglers);
+            write.request().setNeedsCompiledDelta(!hasFewStragglers);
             writeQueue.add(write);
             update();
         });

@@ -1,7 +1,5 @@
 package io.shunt.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shunt.protocol.wire.CatalogCommand;
 import static io.shunt.catalog.TestCluster.createRule;
 import static io.shunt.catalog.TestCluster.createRules;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import io.shunt.protocol.Pin;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.WorkerLoad;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers take 3 s to index a large change, and each builds its own indexes. */
 class StagedChangeTest {
@@ -103,18 +103,24 @@ class StagedChangeTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void logEntryHasTheCompiledRulesOnlyForStragglers(boolean hasStraggler) {
-var _ = cluster.network.drop((_, receiverId, envelope) -> hasStraggler && receiverId.equals("rule-0") && RuleSubscription.getCarriedVersion(envelope) > 0);
-cluster.workerById.values().forEach(worker -> worker.setLoadSource(() -> WorkerLoad.newBuilder().setSpeed(1).setParallelism(1).build()));
+    @ValueSource(booleans = {false, true})
+    void logEntryHasTheCompiledRulesOnlyForStragglers(boolean hasStraggler) {
+        var _ = cluster.network.drop((_, receiverId, envelope) ->
+                hasStraggler && receiverId.equals("rule-0") && RuleSubscription.getCarriedVersion(envelope) > 0);
+        cluster.workerById
+                .values()
+                .forEach(worker -> worker.setLoadSource(() ->
+                        WorkerLoad.newBuilder().setSpeed(1).setParallelism(1).build()));
 
-CatalogCommand command = CatalogCodec.parse(CatalogCommand.parser(), cluster.proposeWithoutCommit(CatalogCodec.encodeChange(RuleChange.of(LARGE_RULES, List.of()))));
+        CatalogCommand command = CatalogCodec.parse(
+                CatalogCommand.parser(),
+                cluster.proposeWithoutCommit(CatalogCodec.encodeChange(RuleChange.of(LARGE_RULES, List.of()))));
 
-assertThat(command.hasStagedCommit()).isTrue();
-assertThat(command.hasCompiledDelta()).isEqualTo(hasStraggler);
-}
+        assertThat(command.hasStagedCommit()).isTrue();
+        assertThat(command.hasCompiledDelta()).isEqualTo(hasStraggler);
+    }
 
-@Test
+    @Test
     void newLeaderCommitsAChangeThatItsPredecessorStaged() {
         CompletableFuture<CatalogResponse> large = startLargeChange();
 

@@ -52,9 +52,9 @@ public final class Activator {
     private static final double TOLERATED_CAPACITY_LOSS = 0.03;
 
     /** The share of the capacity that may compile a staged change itself, if that halves the log entry. */
-private static final double MAX_STRAGGLER_SHARE = 0.1;
+    private static final double MAX_STRAGGLER_SHARE = 0.1;
 
-/** A wait ends after this long, and longer for a large change, even if that costs misses. */
+    /** A wait ends after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
@@ -130,14 +130,15 @@ private static final double MAX_STRAGGLER_SHARE = 0.1;
     }
 
     /** Learns that a staged change may be committed. */
-@FunctionalInterface
-public interface StagingListener {
-/** {@code hasFewStragglers} tells that nearly all workers have the index, and so will fetch nothing after the commit. */
-void onStaged(boolean hasFewStragglers);
-}
+    @FunctionalInterface
+    public interface StagingListener {
+        /** {@code hasFewStragglers} tells that nearly all workers have the index, and so will fetch nothing after the commit. */
+        void onStaged(boolean hasFewStragglers);
+    }
 
-/** {@code onStaged} is null once it has run. */
-private record Staging(StagedChange change, Wait holderWait, @Nullable StagingListener onStaged) {}
+    /** {@code onStaged} is null once it has run. */
+    private record Staging(
+            StagedChange change, Wait holderWait, @Nullable StagingListener onStaged) {}
 
     public Activator(ReplicaContext replica) {
         this.replica = replica;
@@ -216,9 +217,9 @@ private record Staging(StagedChange change, Wait holderWait, @Nullable StagingLi
                 && staging.onStaged() != null
                 && staging.holderWait().canEnd(now)) {
             JoinWorkers.Capacity capacity = workers.measureCapacity(staging.holderWait().isHolder);
-boolean hasFewStragglers = capacity.holderCores() > (1 - MAX_STRAGGLER_SHARE) * capacity.totalCores();
-StagingListener listener = staging.onStaged();
-replica.getLoop().execute(() -> listener.onStaged(hasFewStragglers));
+            boolean hasFewStragglers = capacity.holderCores() > (1 - MAX_STRAGGLER_SHARE) * capacity.totalCores();
+            StagingListener listener = staging.onStaged();
+            replica.getLoop().execute(() -> listener.onStaged(hasFewStragglers));
             staging = new Staging(staging.change(), staging.holderWait(), null);
         }
         if (!isTickScheduled) {

@@ -1,9 +1,9 @@
 package io.shunt.query.admission;
 
-import io.shunt.query.cost.Lane;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ public final class AdmissionController {
     private static final double NEWCOMER_SAVING_RATIO = 2;
 
     private final Lane lane;
-private final SchedulerConfig config;
+    private final SchedulerConfig config;
     private final CostModel model;
     private final Set<Candidate> queries = new LinkedHashSet<>();
     /** The share of the join workers' capacity that this lane gets while it has a backlog. */
@@ -82,7 +82,7 @@ private final SchedulerConfig config;
     private record Entry(Candidate query, double drainNanos, double savingNanos) {}
 
     public AdmissionController(Lane lane, SchedulerConfig config, CostModel model) {
-this.lane = lane;
+        this.lane = lane;
         this.config = config;
         this.model = model;
     }
@@ -134,7 +134,9 @@ this.lane = lane;
 
     /** The last rows of a query wait on their workers, and may need a replacement. */
     private long getMarginNanos(Candidate query) {
-        return Math.min(config.getStepNanos(query.getTimeoutNanos()), 4 * model.getMaxBatchNanos(model.getJoinPool(), lane, query.getTimeoutNanos()));
+        return Math.min(
+                config.getStepNanos(query.getTimeoutNanos()),
+                4 * model.getMaxBatchNanos(model.getJoinPool(), lane, query.getTimeoutNanos()));
     }
 
     /** Returns the longest drain time that {@code query} allows. It always covers the rows that wait in scorers, and some to replace them. */

@@ -5,9 +5,9 @@ import static io.shunt.query.Fixtures.MILLISECOND;
 import static io.shunt.query.Fixtures.createCostModel;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.query.cost.Lane;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -160,13 +160,15 @@ public final class RowScheduler {
                         head.getRows().getFirst().scoreWorkNanos, head.pipeline.getDeadlineNanos() - nowNanos);
         Outcome outcome = dispatchToPool(
                 prefersIntake ? model.getIntakePool() : model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
+        if (outcome == Outcome.NO_FREE_NODE && prefersIntake && isStillRunning(head)) {
+            // The rows behind these may still be scored on an idle join worker.
+            return Outcome.NO_SUITABLE_NODE;
+        }
         if (outcome == Outcome.SENT
                 || outcome == Outcome.BATCH_NOT_FULL
                 || outcome == Outcome.JOB_PAUSED
                 || (outcome == Outcome.NO_FREE_NODE
-                        && (prefersIntake
-                                ? isStillRunning(head) || isJoinPoolScarcer()
-                                : !model.exceedsExchangeCost(head.pendingScorers)))) {
+                        && (prefersIntake ? isJoinPoolScarcer() : !model.exceedsExchangeCost(head.pendingScorers)))) {
             return outcome;
         }
         Outcome otherOutcome = dispatchToPool(
