@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Selects the destinations of copies for one plan, and limits the copies for each node and in all. */
 final class CopyScheduler {
@@ -28,6 +29,7 @@ final class CopyScheduler {
     private final Topology topology;
     private final FleetHealth health;
     private final List<Member> candidates;
+    private final Map<Integer, Member> candidateByZone = new HashMap<>();
     private final Map<String, Integer> stationCountByNodeId = new HashMap<>();
     private final Map<String, Integer> changeCountByNodeId = new HashMap<>();
     private final Set<String> destinationIds = new HashSet<>();
@@ -37,6 +39,7 @@ final class CopyScheduler {
         this.health = health;
         this.topology = topology;
         this.candidates = candidates;
+        candidates.forEach(node -> candidateByZone.putIfAbsent(node.getZone(), node));
         remainingChangeCount =
                 Math.max(MIN_CHANGE_LIMIT, topology.getMembers(NodeRole.INTAKE).size() / NODES_PER_CHANGE);
         topology.getState().getGroupsList().forEach(group -> addStationCount(group, group.getStationsCount()));
@@ -64,8 +67,14 @@ final class CopyScheduler {
     }
 
     boolean hasCandidate(ReplicaGroup group, List<String> excludedIds) {
-        return candidates.stream()
-                .anyMatch(node -> !excludedIds.contains(node.getId()) && health.hasSpaceFor(node.getId(), group));
+        Predicate<String> hasSpace = health.createSpaceTest(group);
+        return candidates.stream().anyMatch(node -> !excludedIds.contains(node.getId()) && hasSpace.test(node.getId()));
+    }
+
+    /** Returns whether some candidate's zone has fewer than {@code sameZoneCount} of {@code memberIds}. */
+    boolean hasSparserZone(List<String> memberIds, long sameZoneCount) {
+        return candidateByZone.values().stream()
+                .anyMatch(node -> computeOverlap(node.getId(), memberIds).sameZoneCount() < sameZoneCount);
     }
 
     /**
@@ -75,10 +84,11 @@ final class CopyScheduler {
     Optional<String> selectDestination(ReplicaGroup group, List<String> memberIds, List<String> excludedIds) {
         List<Member> members = memberIds.stream().map(this::getMember).toList();
         TreeMap<DomainOverlap, List<String>> idsByOverlap = new TreeMap<>();
+        Predicate<String> hasSpace = health.createSpaceTest(group);
         for (Member node : candidates) {
             if (!memberIds.contains(node.getId())
                     && !excludedIds.contains(node.getId())
-                    && health.hasSpaceFor(node.getId(), group)) {
+                    && hasSpace.test(node.getId())) {
                 idsByOverlap
                         .computeIfAbsent(DomainOverlap.computeOverlap(node, members), _ -> new ArrayList<>())
                         .add(node.getId());

@@ -6,6 +6,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * An immutable result of the {@link FailureDetector}. A node that is in neither map has not been probed yet.
@@ -43,14 +44,15 @@ record FleetHealth(
         return getReply(nodeId).getIsReady() && !fullNodeIds.contains(nodeId);
     }
 
-    /** Returns whether the node's disk can take a copy of {@code group}, at the size that most of its members report. */
-    boolean hasSpaceFor(String nodeId, ReplicaGroup group) {
+    /** Returns a test of whether a node's disk can take a copy of {@code group}, at the size that most of its members report. */
+    Predicate<String> createSpaceTest(ReplicaGroup group) {
         long[] byteCounts = group.getReplicasList().stream()
                 .filter(memberId -> isServing(memberId, group))
                 .mapToLong(memberId -> getReply(memberId).getBytesByReadyGroupIdOrThrow(group.getId()))
                 .sorted()
                 .toArray();
-        return getReply(nodeId).getSpareBytes() > (byteCounts.length == 0 ? 0 : byteCounts[byteCounts.length / 2]);
+        long byteCount = byteCounts.length == 0 ? 0 : byteCounts[byteCounts.length / 2];
+        return nodeId -> getReply(nodeId).getSpareBytes() > byteCount;
     }
 
     boolean hasCopied(String nodeId, ReplicaGroup group) {

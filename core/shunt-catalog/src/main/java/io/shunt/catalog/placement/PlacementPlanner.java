@@ -256,12 +256,16 @@ final class PlacementPlanner {
                 .toList();
         for (String leavingId : memberIds) {
             List<String> replicaIds = new ArrayList<>(listPeers.apply(leavingId));
+            DomainOverlap oldOverlap = getOverlap.apply(leavingId);
+            // While a zone is down, every group gets here in every round, and a search of all nodes would find nothing.
+            if (!next.getRebalancing() && !scheduler.hasSparserZone(replicaIds, oldOverlap.sameZoneCount())) {
+                continue;
+            }
             String destinationId =
                     scheduler.selectDestination(group, replicaIds, memberIds).orElse(null);
             if (destinationId == null) {
                 continue;
             }
-            DomainOverlap oldOverlap = getOverlap.apply(leavingId);
             DomainOverlap newOverlap = scheduler.computeOverlap(destinationId, replicaIds);
             boolean evensLoad = scheduler.getStationCount(destinationId) + group.getStationsCount()
                     < scheduler.getStationCount(leavingId);
