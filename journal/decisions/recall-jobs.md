@@ -30,3 +30,9 @@ Job rows now bypass admission, and are throttled above 70% utilization. The same
 
 A job without `from` starts at each replica's purge watermark, as a recall does, so a fast clock hides no scan. It fails only if a watermark passes unread scans that the leader's clock had within the retention at the start.
 A leader whose clock is behind by more than the grace can therefore fail a job needlessly, but cannot make it incomplete.
+
+## A change of scorers
+
+With `since_scorer_digest`, the delta also has every enforcing rule that tests a score. All other rules match alike under both scorers, so the joined match, less the forms that match with
+the active scores, plus those that match with the previous ones, is the previous match. A second pipeline (`PreviousScoring`) computes the previous scores. Its join is wasted, but it has all the failure handling of a sweep.
+Two separate steps, one under each digest, were rejected: they could read different rows.

@@ -5,6 +5,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.RecallRunners;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -184,7 +185,20 @@ final class RecallJobChanges {
             topology.checkScorersUnchanged(sinceVersion);
         }
         if (spec.hasSinceScorerDigest()) {
-            throw ShuntException.invalidArgument("since_scorer_digest is not supported yet");
+            checkPreviousScorers(spec.getSinceScorerDigest());
+        }
+    }
+
+    private void checkPreviousScorers(long digest) {
+        List<String> names =
+                KeptScorerVersions.getVersion(topology.getState(), digest).getNamesList();
+        if (!names.equals(topology.getState().getScorerNamesList())) {
+            throw ShuntException.invalidArgument(
+                    "since_scorer_digest=%s has scorers=%s, expected the names of the active ones, %s"
+                            .formatted(
+                                    KeptScorerVersions.formatDigest(digest),
+                                    names,
+                                    topology.getState().getScorerNamesList()));
         }
     }
 

@@ -9,6 +9,7 @@ import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.api.OnScoreError;
 import io.shunt.api.RecallJob;
 import io.shunt.api.RecallJob.State;
 import io.shunt.api.RecallJobPage;
@@ -58,7 +59,7 @@ class RecallJobTest {
                          "cpu_limit": {"intake": 1, "rule": 1, "coordinator": 1}},
              "scans": {"rate_per_s": 0.001, "streams": 8},
              "rules": {"count": 10, "hit_rate": 0.3, "change_every_s": 1000, "rules_per_change": 1},
-             "cost": {"score_us": 10, "join_us": 10000},
+             "cost": {"score_us": 10, "join_us": 10000, "scorer_activations_at_s": [1000]},
              "clients": {"count": 1},
              "queries": [{"class": "belt", "type": "screen", "scans_per_query": 1, "deadline_ms": 150}]}
             """;
@@ -225,6 +226,26 @@ class RecallJobTest {
                 .setActivateScorers(ActivateScorers.newBuilder().setDigest(1).addNames("risk")));
 
         assertFailed(recallId, ErrorCode.VERSION_CONFLICT);
+    }
+
+    /** The stand-ins score alike under every digest, so only the ban changes a verdict. */
+    @Test
+    void comparesScorersWhileRulesChangeAndAWorkerIsLost() {
+        var sweep = new SweepRequest(FROM, FROM.plusMillis(1), null, null, true, TIMEOUT, false);
+        String previousDigest = simulation.await(client.api().sweep(sweep)).scorerDigest();
+        callCatalog(CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder().setDigest(1).addNames("risk")));
+        var request = new RecallJobRequest(
+                banVersion - 1, previousDigest, null, TO, null, false, OnScoreError.FAIL, false, false);
+        String recallId = simulation.await(jobs.startJob(request, TIMEOUT)).recallId();
+
+        for (int index = 0; index < 100; index++) {
+            publishBan(index % 2 == 0 ? "carved" : "socks");
+            runFor(Duration.ofMillis(200));
+        }
+        cluster.kill(cluster.getMachine("rule-0").getNode());
+
+        assertComplete(recallId);
     }
 
     @Test

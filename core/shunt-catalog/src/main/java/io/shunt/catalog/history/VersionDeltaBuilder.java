@@ -9,6 +9,7 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleForm;
+import io.shunt.protocol.wire.RuleRecord;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.protocol.wire.VersionInfo;
@@ -64,6 +65,9 @@ public final class VersionDeltaBuilder {
         }
         builder.addChange(proposal, toVersion + 1);
         request.getRuleIdsList().forEach(id -> builder.openFormById.computeIfAbsent(id, builder::createFirstForm));
+        if (request.getIncludesScoreRules()) {
+            builder.addScoreRules();
+        }
         builder.openFormById.values().forEach(form -> builder.closeForm(form, toVersion + 1));
         return builder.delta
                 .setFromVersion(request.getFromVersion())
@@ -98,6 +102,15 @@ public final class VersionDeltaBuilder {
         for (String id : ids) {
             RuleForm.Builder form = openFormById.get(id);
             replaceForm(id, form != null ? form.getRule() : firstTable.findRule(id), version);
+        }
+    }
+
+    private void addScoreRules() {
+        for (String id : firstTable.listIds()) {
+            RuleRecord rule = CatalogCodec.parse(RuleRecord.parser(), firstTable.findRule(id));
+            if (!rule.getIsShadow() && rule.getConditions().hasMinScore()) {
+                openFormById.computeIfAbsent(id, this::createFirstForm);
+            }
         }
     }
 

@@ -78,7 +78,23 @@ public final class DeltaService {
             long timeoutNanos,
             Consumer<Delta> onLoaded,
             Consumer<Failure> onFailure) {
-        CatalogRequest request = createRequest(fromVersion, target, proposal, maxBytes);
+        loadDelta(
+                pipeline,
+                createRequest(fromVersion, target, proposal, maxBytes, false),
+                target,
+                timeoutNanos,
+                onLoaded,
+                onFailure);
+    }
+
+    private void loadDelta(
+            RowPipeline pipeline,
+            CatalogRequest request,
+            Snapshot target,
+            long timeoutNanos,
+            Consumer<Delta> onLoaded,
+            Consumer<Failure> onFailure) {
+        long fromVersion = request.getGetDelta().getFromVersion();
         pipeline.setDeltaSilence(source.readDelta(request, timeoutNanos, pipeline::isClosed, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
@@ -105,7 +121,7 @@ public final class DeltaService {
             long timeoutNanos,
             Consumer<Delta> onLoaded,
             Consumer<Failure> onFailure) {
-        CatalogRequest request = createRequest(origin.ruleVersion(), target, ByteString.EMPTY, maxBytes);
+        CatalogRequest request = createRequest(origin.ruleVersion(), target, ByteString.EMPTY, maxBytes, false);
         var _ = source.readDelta(request, timeoutNanos, () -> false, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
@@ -132,11 +148,13 @@ public final class DeltaService {
         return new Delta(encoding, index, delta.getRuleCount(), 0);
     }
 
-    private static CatalogRequest createRequest(long fromVersion, Snapshot target, ByteString proposal, int maxBytes) {
+    private static CatalogRequest createRequest(
+            long fromVersion, Snapshot target, ByteString proposal, int maxBytes, boolean includesScoreRules) {
         return CatalogRequest.newBuilder()
                 .setGetDelta(GetDelta.newBuilder()
                         .setFromVersion(fromVersion)
                         .setToVersion(target.ruleVersion())
+                        .setIncludesScoreRules(includesScoreRules)
                         .setMaxBytes(maxBytes))
                 .setPayload(proposal)
                 .build();
@@ -181,10 +199,9 @@ public final class DeltaService {
         }
         loadDelta(
                 pipeline,
-                key.fromVersion(),
+                createRequest(
+                        key.fromVersion(), key.target(), proposal, Limits.MAX_REQUEST_BYTES, key.includesScoreRules()),
                 key.target(),
-                proposal,
-                Limits.MAX_REQUEST_BYTES,
                 pipeline.getDeadlineNanos() - nanoTime(),
                 delta -> {
                     load.result().complete(Optional.of(delta));

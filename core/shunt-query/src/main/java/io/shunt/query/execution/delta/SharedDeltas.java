@@ -15,7 +15,7 @@ public final class SharedDeltas {
     private final List<Load> loads = new ArrayList<>();
 
     /** Only the parts of one query share a delta, because they end together, and one of them has reserved its memory. */
-    public record Key(long queryId, long fromVersion, Snapshot target) {}
+    public record Key(long queryId, long fromVersion, Snapshot target, boolean includesScoreRules) {}
 
     /** The result is empty if {@code owner} has given up. */
     record Load(Key key, ByteString proposal, Object owner, CompletableFuture<Optional<DeltaService.Delta>> result) {}

@@ -32,6 +32,7 @@ import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowIndex;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.result.RecallComparison;
+import io.shunt.query.execution.result.RecallComparison.NeededScores;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
@@ -41,8 +42,10 @@ import io.shunt.rules.DeltaIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     private final RecallQuery query;
     private final long queryId;
     private final SliceReader reader;
+    private final @Nullable PreviousScoring previousScoring;
 
     /** The slices that have been read. The first is being filtered. */
     private final Queue<ListedSlice> listedSlices = new ArrayDeque<>();
@@ -105,6 +109,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
             PipelineFactory pipelines,
             TaskTracker tasks,
             RowPipeline pipeline,
+            @Nullable PreviousScoring previousScoring,
             Topology topology,
             SweepQuery sweep,
             RandomGenerator random) {
@@ -112,6 +117,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         this.deltas = pipelines.getDeltaService();
         this.tasks = tasks;
         this.pipeline = pipeline;
+        this.previousScoring = previousScoring;
         this.topology = topology;
         this.random = random;
         this.query = sweep.getRecall();
@@ -124,6 +130,9 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     @Override
     public void start(long nowNanos) {
         startNanos = nowNanos;
+        if (previousScoring != null) {
+            previousScoring.start(nowNanos);
+        }
         startPass();
     }
 
@@ -145,7 +154,8 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     }
 
     private void startPass() {
-        loadDelta(query.getSinceVersion(), pass.snapshot, query.getProposal(), delta -> {
+        var key = new SharedDeltas.Key(queryId, query.getSinceVersion(), pass.snapshot, previousScoring != null);
+        loadDelta(key, query.getProposal(), delta -> {
             pass.delta = delta;
             stepEndNanos = computeStepEndNanos(deltas.nanoTime());
             var filter =
@@ -156,11 +166,11 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         });
     }
 
-    private void loadDelta(long fromVersion, Snapshot target, ByteString proposal, Consumer<DeltaService.Delta> step) {
+    private void loadDelta(SharedDeltas.Key key, ByteString proposal, Consumer<DeltaService.Delta> step) {
         Consumer<DeltaService.Delta> boundStep = bindToPass(step);
         deltas.loadSharedDelta(
                 pipeline,
-                new SharedDeltas.Key(queryId, fromVersion, target),
+                key,
                 proposal,
                 delta -> {
                     reservedDeltaBytes += delta.reservedBytes();
@@ -231,7 +241,10 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
                 throw Failures.toException(failure);
             }
         }
-        closeInputIfJoined(nowNanos);
+        if (previousScoring != null) {
+            previousScoring.tick(config.maxUnfinishedRowCount, nowNanos);
+        }
+        closeInputIfJoined();
         if (pipeline.getLedger().getUnfinishedCount() < config.maxUnfinishedRowCount) {
             reader.startTasks(nowNanos);
         }
@@ -323,7 +336,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         if (!listedSlices.isEmpty()) {
             filterNextSlice();
         }
-        closeInputIfJoined(nowNanos);
+        closeInputIfJoined();
     }
 
     private void addCandidate(RowKey key, ByteString payload, long nowNanos) {
@@ -339,27 +352,29 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         Row row = pipeline.addRow(key, payload);
         candidateIndex.addLastRow();
         pipeline.startRow(row, nowNanos);
+        if (previousScoring != null) {
+            previousScoring.addRow(key, payload, nowNanos);
+        }
     }
 
     /** The input stays open until the last join, because only then is the version of the joins final. */
-    private void closeInputIfJoined(long nowNanos) {
+    private void closeInputIfJoined() {
         if (pass.isJoined
                 || !isRead()
                 || pipeline.getLedger().getUnfinishedCount() > 0
-                || !pipeline.getRebaser().isCurrent()) {
+                || !pipeline.getRebaser().isCurrent()
+                || (previousScoring != null && !previousScoring.isJoined())) {
             return;
         }
         pass.isJoined = true;
         Snapshot joined = pipeline.getPlan().getSnapshot();
         if (joined.ruleVersion() == pass.snapshot.ruleVersion()) {
-            closeInputIfScored(null, nowNanos);
+            closeInputIfScored(null);
         } else {
             loadDelta(
-                    pass.snapshot.ruleVersion(),
-                    joined,
+                    new SharedDeltas.Key(queryId, pass.snapshot.ruleVersion(), joined, false),
                     ByteString.EMPTY,
-                    delta -> closeInputIfScored(
-                            new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion()), deltas.nanoTime()));
+                    delta -> closeInputIfScored(new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion())));
         }
     }
 
@@ -368,25 +383,48 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     }
 
     /** The first join of a row sees no {@code on_demand} score. A row for which the comparison needs one is scored and joined again. */
-    private void closeInputIfScored(RecallComparison.@Nullable JoinDelta joinDelta, long nowNanos) {
+    private void closeInputIfScored(RecallComparison.@Nullable JoinDelta joinDelta) {
         // An earlier pass may have read an unconfirmed or expiring candidate that this one has not.
         long rowCount = pass.rowCount + pipeline.getLedger().getRows().size() - pass.candidateCount;
+        DeltaIndex index = requireNonNull(pass.delta).index();
         var comparison = new RecallComparison(
-                deltas, requireNonNull(pass.delta).index(), query, pass.snapshot, joinDelta, rowCount);
-        if (pass.snapshot.onDemandScorers().isEmpty()) {
-            closeInput(comparison, nowNanos);
+                deltas,
+                index,
+                query,
+                pass.snapshot,
+                joinDelta,
+                previousScoring == null
+                        ? null
+                        : previousScoring.getPipeline().getLedger().getRows(),
+                rowCount);
+        requireScores(pipeline, pass.scores.createSearch(pipeline, comparison::findNeededScores), () -> {
+            if (previousScoring == null) {
+                closeInput(comparison, deltas.nanoTime());
+            } else {
+                requireScores(
+                        previousScoring.getPipeline(),
+                        previousScoring.createSearch(index),
+                        () -> closeInput(comparison, deltas.nanoTime()));
+            }
+        });
+    }
+
+    /** Runs {@code onScored} if {@code search} finds no row of {@code scored}, and otherwise joins those rows again. */
+    private void requireScores(RowPipeline scored, Supplier<Map<Integer, NeededScores>> search, Runnable onScored) {
+        if (scored.getPlan().getSnapshot().onDemandScorers().isEmpty()) {
+            onScored.run();
             return;
         }
         deltas.runInBackground(
-                pass.scores.createSearch(pipeline, comparison),
+                search,
                 bindToPass(scorersByRowIndex -> {
                     if (scorersByRowIndex.isEmpty()) {
-                        closeInput(comparison, deltas.nanoTime());
+                        onScored.run();
                         return;
                     }
                     pass.isJoined = false;
-                    pipeline.getRebaser().releaseRows(scorersByRowIndex.keySet());
-                    scorersByRowIndex.forEach((rowIndex, needed) -> pipeline.getVersionSwitch()
+                    scored.getRebaser().releaseRows(scorersByRowIndex.keySet());
+                    scorersByRowIndex.forEach((rowIndex, needed) -> scored.getVersionSwitch()
                             .rejoinRecallRow(
                                     rowIndex, needed.resultScorers(), needed.comparedScorers(), deltas.nanoTime()));
                 }),

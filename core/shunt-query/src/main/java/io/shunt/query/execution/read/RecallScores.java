@@ -1,14 +1,16 @@
 package io.shunt.query.execution.read;
 
+import io.shunt.protocol.ScorerDemand;
+import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
-import io.shunt.query.execution.result.RecallComparison;
 import io.shunt.query.execution.result.RecallComparison.NeededScores;
 import io.shunt.query.plan.Snapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Finds the joined rows of a recall that lack an {@code on_demand} score which its comparison needs, or whose join saw other scores than its result has. */
@@ -25,7 +27,8 @@ final class RecallScores {
      * Returns work for a background thread, which gives the needed scorers of the next such rows by their indexes, or none after
      * the last row. No row may change until it has ended.
      */
-    Supplier<Map<Integer, NeededScores>> createSearch(RowPipeline pipeline, RecallComparison comparison) {
+    Supplier<Map<Integer, NeededScores>> createSearch(
+            RowPipeline pipeline, BiFunction<ScanFields, ScorerDemand, NeededScores> findNeededScores) {
         Snapshot snapshot = pipeline.getPlan().getSnapshot();
         if (snapshot.ruleVersion() != joinedVersion) {
             joinedVersion = snapshot.ruleVersion();
@@ -41,7 +44,7 @@ final class RecallScores {
                 if (row.state != Row.State.JOINED) {
                     continue;
                 }
-                NeededScores needed = comparison.findNeededScores(parser.locateFields(row.payload), row.getDemand());
+                NeededScores needed = findNeededScores.apply(parser.locateFields(row.payload), row.getDemand());
                 if (!needed.resultScorers().equals(row.visibleScorers)
                         || !row.getKnownScorers().containsAll(needed.comparedScorers())) {
                     scorersByRowIndex.put(row.index, needed);

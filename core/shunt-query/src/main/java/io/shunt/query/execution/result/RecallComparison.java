@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which of a recall's joined candidates its result lists. Thread-safe. */
 public final class RecallComparison {
+    /** No form is in this version. */
+    private static final long NO_VERSION = 0;
+
     private final DeltaIndex index;
     private final ScorerSet onDemandScorers;
     private final long sinceVersion;
@@ -24,6 +27,9 @@ public final class RecallComparison {
     private final long readRowCount;
     private final @Nullable JoinDelta joinDelta;
     private final DeltaService deltas;
+
+    /** The rows as the scorers of {@code since_scorer_digest} have scored them, or null without that. */
+    private final @Nullable List<Row> previousRows;
 
     /** A row is listed unless it has the match that it had under the first version, and no version since was milder. */
     record Difference(
@@ -50,7 +56,9 @@ public final class RecallComparison {
             RecallQuery query,
             Snapshot pinned,
             @Nullable JoinDelta joinDelta,
+            @Nullable List<Row> previousRows,
             long readRowCount) {
+        this.previousRows = previousRows;
         this.deltas = deltas;
         this.index = index;
         this.sinceVersion = query.getSinceVersion();
@@ -74,6 +82,11 @@ public final class RecallComparison {
         return new RecallDifferences(this, deltas, rows);
     }
 
+    @Nullable
+    Row findPreviousRow(int rowIndex) {
+        return previousRows == null ? null : previousRows.get(rowIndex);
+    }
+
     /** Returns the scores that {@code scan} needs, given its demand under the version of the joins. */
     public NeededScores findNeededScores(ScanFields scan, ScorerDemand joined) {
         ScorerSet resultScorers = translateDemand(scan, joined).scorers();
@@ -81,7 +94,7 @@ public final class RecallComparison {
     }
 
     /** The rules of {@code joined} must have seen exactly the {@link NeededScores#resultScorers} among the {@code on_demand} scores. */
-    Difference compareRow(ScanFields scan, int[] scores, DeltaIndex.CountedMatch joined) {
+    Difference compareRow(ScanFields scan, int[] scores, DeltaIndex.CountedMatch joined, @Nullable Row previousRow) {
         ScorerDemand demand = translateDemand(scan, joined.demand());
         int[] resultScores = demand.maskScores(scores, onDemandScorers);
         List<DeltaIndex.Form> joinForms =
@@ -94,16 +107,35 @@ public final class RecallComparison {
         // all scores.
         List<DeltaIndex.Form> forms = Arrays.equals(scores, resultScores) ? resultForms : index.findForms(scan, scores);
         RuleMatcher.Match match = result.match();
-        RuleMatcher.Match previousMatch =
-                result.translate(forms, resultVersion, sinceVersion).match();
-        boolean isListed = !match.withoutShadowRules().equals(previousMatch.withoutShadowRules())
-                || result.findMildestVerdict(forms, resultVersion, sinceVersion, resultVersion) != match.verdict();
+        DeltaIndex.CountedMatch previous = result.translate(forms, resultVersion, sinceVersion);
+        boolean wasMilder =
+                result.findMildestVerdict(forms, resultVersion, sinceVersion, resultVersion) != match.verdict();
+        if (previousRow != null) {
+            // The delta has every rule that tests a score. If the previous scorers fail on the scan, none of those has
+            // matched it.
+            List<DeltaIndex.Form> previousForms = index.findForms(
+                    scan,
+                    previousRow.state == Row.State.FAILED ? createLowestScores(scores.length) : previousRow.scores);
+            previous = previous.translate(forms, sinceVersion, NO_VERSION)
+                    .translate(previousForms, NO_VERSION, sinceVersion);
+            wasMilder |= previous.findMildestVerdict(previousForms, sinceVersion, sinceVersion, resultVersion)
+                            .compareTo(match.verdict())
+                    < 0;
+        }
+        RuleMatcher.Match previousMatch = previous.match();
+        boolean isListed = wasMilder || !match.withoutShadowRules().equals(previousMatch.withoutShadowRules());
         return new Difference(
                 isListed,
                 match,
                 demand,
                 previousMatch.verdict(),
                 joinForms.size() + forms.size() + match.ruleIds().size());
+    }
+
+    private static int[] createLowestScores(int scorerCount) {
+        var scores = new int[scorerCount];
+        Arrays.fill(scores, Integer.MIN_VALUE);
+        return scores;
     }
 
     /** Returns the demand under the result's version. */

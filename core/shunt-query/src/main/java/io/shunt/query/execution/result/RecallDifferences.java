@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link RecallComparison} to the joined rows of one result, in order. The time for one row grows with the forms
@@ -27,7 +28,10 @@ final class RecallDifferences {
     private int nextRowIndex;
 
     /** Holds a copy of a row, because a rebase may change the original while a batch runs. */
-    private record Input(Row row, DeltaIndex.CountedMatch match) {}
+    private record Input(
+            Row row,
+            DeltaIndex.CountedMatch match,
+            @Nullable Row previousRow) {}
 
     RecallDifferences(RecallComparison comparison, DeltaService deltas, List<Row> rows) {
         this.comparison = comparison;
@@ -58,7 +62,8 @@ final class RecallDifferences {
             if (row.state != Row.State.FAILED) {
                 inputs.add(new Input(
                         new Row(row.keyHigh, row.keyLow, row.payload, row.streamHash, row.scores.clone()),
-                        row.getCountedMatch()));
+                        row.getCountedMatch(),
+                        comparison.findPreviousRow(nextRowIndex - 1)));
             }
         }
         if (inputs.isEmpty()) {
@@ -80,8 +85,8 @@ final class RecallDifferences {
         List<RecallComparison.Difference> batch = new ArrayList<>();
         for (long ruleCount = 0; batch.size() < inputs.size() && ruleCount < MAX_BATCH_RULE_COUNT; ) {
             Input input = inputs.get(batch.size());
-            batch.add(
-                    comparison.compareRow(parser.locateFields(input.row().payload), input.row().scores, input.match()));
+            batch.add(comparison.compareRow(
+                    parser.locateFields(input.row().payload), input.row().scores, input.match(), input.previousRow()));
             ruleCount += batch.getLast().comparedRuleCount();
         }
         return batch;

@@ -14,6 +14,7 @@ import io.shunt.query.execution.pipeline.PipelineFactory;
 import io.shunt.query.execution.pipeline.RowArchive;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.read.PartInput;
+import io.shunt.query.execution.read.PreviousScoring;
 import io.shunt.query.execution.read.RecallScan;
 import io.shunt.query.execution.read.ScanExecution;
 import io.shunt.query.execution.task.TaskTracker;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one part of a sweep for every root with the same query id. A second root, after a failover or a hedge, attaches
@@ -40,6 +42,7 @@ final class PartExecution implements RowPipeline.Listener {
     private final DeltaService deltas;
     private final int maxUnfinishedRowCount;
     private final PartInput scan;
+    private final @Nullable PreviousScoring previousScoring;
     private final List<PartSubscription> subscriptions = new ArrayList<>(1);
     /** The calls that began before the current reads. */
     private final Set<Long> coveredCallIds = new HashSet<>();
@@ -65,9 +68,19 @@ final class PartExecution implements RowPipeline.Listener {
         this.maxUnfinishedRowCount = pipelines.getScheduler().getConfig().maxUnfinishedRowCount;
         this.plan = createPlan(request);
         this.pipeline = pipelines.createPipeline(plan, request, history, this);
+        this.previousScoring =
+                request.message().getSweep().getRecall().getStep().hasSinceScorerDigest()
+                        ? new PreviousScoring(pipelines, pipeline, request, history.createEmpty(), topology)
+                        : null;
         this.scan = request.message().getSweep().hasRecall()
                 ? new RecallScan(
-                        pipelines, tasks, pipeline, topology, request.message().getSweep(), random)
+                        pipelines,
+                        tasks,
+                        pipeline,
+                        previousScoring,
+                        topology,
+                        request.message().getSweep(),
+                        random)
                 : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology, random);
     }
 
@@ -131,7 +144,7 @@ final class PartExecution implements RowPipeline.Listener {
     }
 
     void close() {
-        pipeline.close();
+        listPipelines().forEach(RowPipeline::close);
         if (scan instanceof RecallScan) {
             deltas.releaseSharedDeltas(pipeline);
         }
@@ -140,9 +153,16 @@ final class PartExecution implements RowPipeline.Listener {
 
     /** A result that is being sent still needs the rows of a closed part. Unmapping them takes tens of milliseconds. */
     private void freeRowsIfUnused() {
-        RowArchive rows = pipeline.getLedger().getArchive();
-        if (pipeline.isClosed() && subscriptions.isEmpty() && rows.hasNativeMemory() && !isFreed) {
+        if (pipeline.isClosed() && subscriptions.isEmpty() && !isFreed) {
             isFreed = true;
+            listPipelines().forEach(this::freeRows);
+        }
+    }
+
+    private void freeRows(RowPipeline unused) {
+        unused.close();
+        RowArchive rows = unused.getLedger().getArchive();
+        if (rows.hasNativeMemory()) {
             deltas.runInBackground(
                     () -> {
                         rows.freeNativeMemory();
@@ -162,6 +182,9 @@ final class PartExecution implements RowPipeline.Listener {
             pipeline.runStep(
                     nowNanos,
                     () -> pipeline.getVersionSwitch().rebase(Planner.planPart(getQuery(), newest, topology), nowNanos));
+            if (previousScoring != null) {
+                previousScoring.advanceJoinVersion(newest, nowNanos);
+            }
         }
     }
 
@@ -220,6 +243,10 @@ final class PartExecution implements RowPipeline.Listener {
 
     SweepQuery getQuery() {
         return firstRequest.message().getSweep();
+    }
+
+    List<RowPipeline> listPipelines() {
+        return previousScoring == null ? List.of(pipeline) : List.of(pipeline, previousScoring.getPipeline());
     }
 
     RowPipeline getPipeline() {

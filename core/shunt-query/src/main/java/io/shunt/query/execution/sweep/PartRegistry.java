@@ -65,7 +65,7 @@ public final class PartRegistry {
     }
 
     boolean needsNewerVersion(PartExecution part) {
-        return pipelines.needsNewerVersion(part.getPipeline());
+        return part.listPipelines().stream().anyMatch(pipelines::needsNewerVersion);
     }
 
     /** Attaches {@code subscription} to the part of its call, which starts unless it is running. */

@@ -98,6 +98,11 @@ public final class PlanHistory {
         this.metrics = metrics;
     }
 
+    /** Returns a history for another pipeline, which reports to the same metrics. */
+    public PlanHistory createEmpty() {
+        return new PlanHistory(metrics);
+    }
+
     /** Returns a copy that counts only {@code rows}, which are all the rows of one screen. */
     public PlanHistory selectRows(List<Row> rows) {
         var copy = new PlanHistory(metrics);
