@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleDiff;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -139,6 +140,37 @@ class ChangeResolverTest {
 
         publishChange(RuleChange.replaceSource("ofac", List.of(createList("feed", "Quorvane", 4_000))));
         assertConflict(RuleChange.replaceSource("ofac", List.of(createList("feed", "Quorvane", 3_999))), "spreadsheet");
+    }
+
+    @Test
+    void truncatedListNeedsAConfirmationAlsoAfterAnEdit() {
+        Rule list = createList("list", "Velmatek", 4_000);
+        upsertRules(list);
+        List<String> names = list.conditions().party();
+        List<String> editedItems = List.of("Added", "Velmatek", "Velmatek 39", names.getFirst(), names.getLast());
+
+        for (int keptCount : new int[] {2_000, names.size() - 2}) {
+            for (String item : editedItems) {
+                String[] parties = Stream.concat(names.stream().limit(keptCount), Stream.of(item))
+                        .toArray(String[]::new);
+                var truncated = new Rule(
+                        "list",
+                        Action.BLOCK,
+                        "",
+                        Conditions.builder().party(parties).build());
+
+                assertConflict(RuleChange.mergeRules(getRules(), List.of(truncated)), "spreadsheet loses items");
+            }
+        }
+    }
+
+    @Test
+    void previewRefusesAnItemOfOnlyFillerLetters() {
+        CatalogRequest change =
+                CatalogCodec.encodeChange(createReplacement(HORN, IVORY, createRule("filler", "\u0640")));
+
+        cluster.assertRefused(
+                CatalogCodec.toPreviewRequest(change), ErrorCode.INVALID_ARGUMENT, "has no letter or digit");
     }
 
     @Test

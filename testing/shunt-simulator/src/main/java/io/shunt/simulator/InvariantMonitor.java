@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
@@ -35,6 +36,8 @@ final class InvariantMonitor implements MessageObserver {
     private final Map<TaskKey, ScoreRequest> scoreRequests = new HashMap<>();
     private final Map<ScoreInput, Integer> scoreByInput = new HashMap<>();
     private final Map<JoinInput, TaskOutput.RowMatch> matchByInput = new HashMap<>();
+    private final Map<VersionedRow, TaskOutput.RowMatch> demandByRow = new HashMap<>();
+    private final Map<VersionedRow, TaskOutput.Match> enforcingMatchByRow = new HashMap<>();
 
     @Override
     public void onSent(String senderId, String receiverId, Envelope envelope) {
@@ -187,6 +190,23 @@ final class InvariantMonitor implements MessageObserver {
                             visibleScorers.equals(match.getNeededScorerIndexesList()) ? null : visibleScorers),
                     match,
                     () -> "a verdict of " + key);
+            // Further visible scores may change only the shadow rules.
+            var row = new VersionedRow(task.getPayloads(index), task.getRuleVersion());
+            checkStable(
+                    demandByRow,
+                    row,
+                    match.toBuilder().clearMatch().clearScoreRanges().build(),
+                    () -> "a demand of " + key);
+            if (hasNeededScores && visibleScorers.containsAll(match.getNeededScorerIndexesList())) {
+                checkStable(
+                        enforcingMatchByRow,
+                        row,
+                        CatalogCodec.parse(TaskOutput.Match.parser(), match.getMatch()).toBuilder()
+                                .clearShadowRuleIds()
+                                .clearIsShadowTruncated()
+                                .build(),
+                        () -> "an enforcing match of " + key);
+            }
         }
     }
 
@@ -205,6 +225,8 @@ final class InvariantMonitor implements MessageObserver {
     }
 
     private record TaskKey(String coordinatorId, long taskId) {}
+
+    private record VersionedRow(ByteString payload, long ruleVersion) {}
 
     private record ScoreInput(ByteString payload, int scorerIndex) {}
 

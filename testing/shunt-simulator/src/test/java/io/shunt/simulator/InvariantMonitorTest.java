@@ -62,6 +62,47 @@ class InvariantMonitorTest {
                 .hasMessageContaining("a verdict");
     }
 
+    @Test
+    void acceptsOtherShadowRulesWithAFurtherVisibleScore() {
+        send(startRecallTask(2));
+
+        assertThatNoException()
+                .isThrownBy(() -> send(startOutput(2)
+                        .addMatches(TaskOutput.RowMatch.newBuilder()
+                                .setMatch(TaskOutput.Match.newBuilder()
+                                        .addShadowRuleIds("trial")
+                                        .build()
+                                        .toByteString()))));
+    }
+
+    @Test
+    void rejectsOtherEnforcingRulesWithAFurtherVisibleScore() {
+        send(startRecallTask(2));
+
+        assertThatThrownBy(() -> send(startOutput(2)
+                        .addMatches(TaskOutput.RowMatch.newBuilder()
+                                .setMatch(TaskOutput.Match.newBuilder()
+                                        .addRuleIds("ivory")
+                                        .build()
+                                        .toByteString()))))
+                .hasMessageContaining("an enforcing match");
+    }
+
+    @Test
+    void rejectsAnotherDemandWithAFurtherVisibleScore() {
+        send(startRecallTask(2));
+
+        assertThatThrownBy(() -> send(startOutput(2)
+                        .addMatches(TaskOutput.RowMatch.newBuilder()
+                                .addNeededScorerIndexes(1)
+                                .addNeedingRuleCounts(1))))
+                .hasMessageContaining("a demand");
+    }
+
+    private static Task.Builder startRecallTask(long taskId) {
+        return startTask(taskId).setHasVisibleScorers(true).addVisibleScorerIndexes(0);
+    }
+
     private static Task.Builder startTask(long taskId) {
         return Task.newBuilder()
                 .setId(taskId)
