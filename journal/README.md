@@ -30,6 +30,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Tables: the format of old rows](decisions/tables.md)
 - [Searching the decision logs](decisions/decision-search.md)
 - [Diagnosing a node without a token](decisions/monitor-port.md)
+- [The Prometheus Java client](decisions/prometheus-client.md)
 - [Design review](decisions/design-review.md)
 - [The Flink baseline](decisions/flink-baseline.md)
 - [CPU time for each scan, with the second engine](decisions/engine-overhead.md)

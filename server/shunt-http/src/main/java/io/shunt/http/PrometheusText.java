@@ -1,127 +1,135 @@
 package io.shunt.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricMetadata;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.shunt.protocol.wire.FleetMetrics;
 import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.Metric;
 import io.shunt.protocol.wire.MetricValues;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Formats the nodes' metrics in the Prometheus text format. A name gives its type: {@code _total} is a counter,
+ * Formats the nodes' {@link Metrics} in the Prometheus text format. A name gives its type: {@code _total} is a counter,
  * {@code _bucket} with its {@code _sum} and {@code _count} is a histogram, and any other is a gauge.
  */
 final class PrometheusText {
-    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+    static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-    private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
+    private static final String BUCKET_SUFFIX = "_bucket";
+
+    /** Counters are integers, and Prometheus expects base units, so such a counter is exported in seconds. */
+    private static final String MICROSECONDS_SUFFIX = "_microseconds_total";
+
+    private static final String BOUND_LABEL = "le=\"";
+
     private static final ResourceBundle HELP_TEXTS = ResourceBundle.getBundle("io.shunt.http.metrics", Locale.ROOT);
 
-    /** {@code labels} excludes a bucket's {@code bound}, which is NaN for any other sample. */
-    private record Key(String name, Labels labels, double bound, double scale) {}
-
-    private final Map<String, Map<Labels, Double>> valuesByName = new HashMap<>();
-    private final Map<String, Map<Labels, Map<Double, Long>>> bucketsByFamily = new HashMap<>();
+    /** One value. {@code labels} excludes a bucket's {@code bound}, which is its last label. */
+    private record Sample(
+            String name, String labels, @Nullable String bound, double value) {
+        double parseBound() {
+            return bound == null || bound.equals("+Inf") ? Double.POSITIVE_INFINITY : Double.parseDouble(bound);
+        }
+    }
 
     private PrometheusText() {}
 
     /** With {@code labelsNodes}, each sample names its node, role and rack, and each node has a {@code node_up}. */
     static String format(FleetMetrics metrics, boolean labelsNodes) {
-        var text = new PrometheusText();
-        Map<String, Key> keyByText = new HashMap<>();
+        List<Sample> samples = new ArrayList<>();
         for (MetricValues node : metrics.getNodesList()) {
-            Labels nodeLabels = labelsNodes ? createNodeLabels(node.getMember()) : Labels.EMPTY;
+            String nodeLabels = labelsNodes ? formatNodeLabels(node.getMember()) : "";
             if (labelsNodes) {
-                text.addSample(parseKey("node_up"), nodeLabels, node.getValuesCount() > 0 ? 1 : 0);
+                samples.add(new Sample("node_up", nodeLabels, null, node.getValuesCount() > 0 ? 1 : 0));
             }
-            for (Metric metric : node.getValuesList()) {
-                text.addSample(keyByText.computeIfAbsent(metric.getName(), PrometheusText::parseKey), nodeLabels, metric.getValue());
+            node.getValuesList()
+                    .forEach(metric -> samples.add(parseSample(metric.getName(), nodeLabels, metric.getValue())));
+        }
+        Map<String, String> histogramByName = new HashMap<>();
+        samples.stream()
+                .map(Sample::name)
+                .filter(name -> name.endsWith(BUCKET_SUFFIX))
+                .distinct()
+                .forEach(name -> {
+                    String family = name.substring(0, name.length() - BUCKET_SUFFIX.length());
+                    List.of(name, family + "_sum", family + "_count")
+                            .forEach(member -> histogramByName.put(member, family));
+                });
+        Map<String, List<Sample>> samplesByFamily = samples.stream()
+                .collect(Collectors.groupingBy(
+                        sample -> histogramByName.getOrDefault(sample.name(), sample.name()),
+                        TreeMap::new,
+                        Collectors.toCollection(ArrayList::new)));
+        StringBuilder text = new StringBuilder();
+        samplesByFamily.forEach((family, members) -> {
+            String type = histogramByName.containsValue(family)
+                    ? "histogram"
+                    : family.endsWith("_total") ? "counter" : "gauge";
+            if (HELP_TEXTS.containsKey(family)) {
+                text.append("# HELP shunt_" + family + " " + HELP_TEXTS.getString(family) + "\n");
             }
-        }
-        var output = new ByteArrayOutputStream();
-        try {
-            PrometheusTextFormatWriter.create().write(output, text.createSnapshots());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return output.toString(UTF_8);
-    }
-
-    private static Labels createNodeLabels(Member member) {
-        return Labels.of("node", member.getId(), "role", member.getRole().name().toLowerCase(Locale.ROOT), "rack", Integer.toString(member.getRack()));
-    }
-
-    private static Key parseKey(String text) {
-        String name = text.replaceFirst("\\{.*", "");
-        Labels labels = Labels.EMPTY;
-        double bound = Double.NaN;
-        for (var match = LABEL.matcher(text); match.find(); ) {
-            if (match.group(1).equals("le")) {
-                bound = Double.parseDouble(match.group(2).replace("Inf", "Infinity"));
-            } else {
-                labels = labels.add(match.group(1), match.group(2));
-            }
-        }
-        String exportedName = name.replace("_microseconds_total", "_seconds_total");
-        return new Key(exportedName.replace("_bucket", ""), labels, bound, exportedName.equals(name) ? 1 : 1e6);
-    }
-
-    private void addSample(Key key, Labels nodeLabels, double value) {
-        Labels labels = nodeLabels.merge(key.labels());
-        if (Double.isNaN(key.bound())) {
-            valuesByName.computeIfAbsent(key.name(), _ -> new HashMap<>()).put(labels, value / key.scale());
-        } else {
-            bucketsByFamily.computeIfAbsent(key.name(), _ -> new HashMap<>()).computeIfAbsent(labels, _ -> new TreeMap<>()).put(key.bound(), (long) value);
-        }
-    }
-
-    private MetricSnapshots createSnapshots() {
-        List<MetricSnapshot> snapshots = new ArrayList<>();
-        bucketsByFamily.forEach((family, bucketsByLabels) -> {
-            Map<Labels, Double> sums = valuesByName.getOrDefault(family + "_sum", Map.of());
-            valuesByName.keySet().removeAll(List.of(family + "_sum", family + "_count"));
-            var histogram = new ArrayList<HistogramDataPointSnapshot>();
-            bucketsByLabels.forEach((labels, totalByBound) -> {
-                var buckets = ClassicHistogramBuckets.builder();
-                long previousTotal = 0;
-                for (Map.Entry<Double, Long> bucket : totalByBound.entrySet()) {
-                    buckets.bucket(bucket.getKey(), bucket.getValue() - previousTotal);
-                    previousTotal = bucket.getValue();
-                }
-                histogram.add(HistogramDataPointSnapshot.builder().labels(labels).classicHistogramBuckets(buckets.build()).sum(sums.getOrDefault(labels, 0.0)).build());
-            });
-            snapshots.add(new HistogramSnapshot(createMetadata(family), histogram));
+            text.append("# TYPE shunt_").append(family).append(' ').append(type).append('\n');
+            members.sort(Comparator.comparing(Sample::labels)
+                    .thenComparing(Sample::name)
+                    .thenComparingDouble(Sample::parseBound));
+            members.forEach(sample -> appendSample(text, sample));
         });
-        valuesByName.forEach((name, values) -> snapshots.add(name.endsWith("_total")
-                ? new CounterSnapshot(createMetadata(name), values.entrySet().stream().map(entry -> new CounterDataPointSnapshot(entry.getValue(), entry.getKey(), null, 0)).toList())
-                : new GaugeSnapshot(createMetadata(name), values.entrySet().stream().map(entry -> new GaugeDataPointSnapshot(entry.getValue(), entry.getKey(), null)).toList())));
-        return new MetricSnapshots(snapshots);
+        return text.toString();
     }
 
-    private static MetricMetadata createMetadata(String name) {
-        return new MetricMetadata("shunt_" + name.replaceFirst("_total$", ""), HELP_TEXTS.containsKey(name) ? HELP_TEXTS.getString(name) : null);
+    private static String formatNodeLabels(Member member) {
+        return "node=\"%s\",role=\"%s\",rack=\"%d\""
+                .formatted(
+                        member.getId()
+                                .replace("\\", "\\\\")
+                                .replace("\"", "\\\"")
+                                .replace("\n", "\\n"),
+                        member.getRole().name().toLowerCase(Locale.ROOT),
+                        member.getRack());
+    }
+
+    private static Sample parseSample(String key, String nodeLabels, double value) {
+        if (key.contains(MICROSECONDS_SUFFIX)) {
+            return parseSample(key.replace(MICROSECONDS_SUFFIX, "_seconds_total"), nodeLabels, value / 1e6);
+        }
+        int braceIndex = key.indexOf('{');
+        if (braceIndex < 0) {
+            return new Sample(key, nodeLabels, null, value);
+        }
+        String name = key.substring(0, braceIndex);
+        String labels = key.substring(braceIndex + 1, key.length() - 1);
+        String bound = null;
+        if (name.endsWith(BUCKET_SUFFIX)) {
+            int boundIndex = labels.lastIndexOf(BOUND_LABEL);
+            bound = labels.substring(boundIndex + BOUND_LABEL.length(), labels.length() - 1);
+            labels = labels.substring(0, Math.max(0, boundIndex - 1));
+        }
+        return new Sample(name, joinLabels(nodeLabels, labels), bound, value);
+    }
+
+    private static void appendSample(StringBuilder text, Sample sample) {
+        String labels = joinLabels(sample.labels(), sample.bound() == null ? "" : BOUND_LABEL + sample.bound() + '"');
+        text.append("shunt_").append(sample.name());
+        if (!labels.isEmpty()) {
+            text.append('{').append(labels).append('}');
+        }
+        text.append(' ');
+        long integer = (long) sample.value();
+        if ((double) integer == sample.value()) {
+            text.append(integer);
+        } else {
+            text.append(sample.value());
+        }
+        text.append('\n');
+    }
+
+    private static String joinLabels(String first, String second) {
+        return first.isEmpty() || second.isEmpty() ? first + second : first + ',' + second;
     }
 }
