@@ -25,7 +25,7 @@ final class CompilerDirectives {
             "com/google/protobuf/Coded*.*",
             "io/shunt/transport/*.*",
             "io/shunt/node/NodeAssembly.*",
-            "io/shunt/protocol/Scan*.*",
+            "io/shunt/protocol/codec/Scan*.*",
             "io/shunt/protocol/wire/Envelope*.*",
             "io/shunt/protocol/wire/Execution*.*",
             "io/shunt/protocol/wire/Task*.*");
@@ -59,7 +59,8 @@ final class CompilerDirectives {
             "io/shunt/storage/row/Rows.*",
             "io/shunt/storage/row/RowFilter.*",
             "io/shunt/worker/Slice*.*",
-            "io/shunt/query/execution/Recall*.*",
+            "io/shunt/query/execution/read/Recall*.*",
+"io/shunt/query/execution/result/Recall*.*",
             "io/shunt/protocol/codec/RowKeySet.*",
             "io/shunt/protocol/codec/ScanParser.*",
             "io/shunt/rules/DeltaIndex.isCandidate",
@@ -88,7 +89,7 @@ final class CompilerDirectives {
         restrictC2(streamPatterns(role), /* isBlocking= */ false);
     }
 
-    private static Stream<String> streamPatterns(NodeRole role) {
+    static Stream<String> streamPatterns(NodeRole role) {
         List<String> rolePatterns = switch (role) {
             case COORDINATOR -> COORDINATOR_PATTERNS;
             case INTAKE -> INTAKE_PATTERNS;

@@ -1,5 +1,13 @@
 package io.shunt.node.server;
 
+import java.nio.file.Files;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +39,37 @@ final class CompilerDirectivesTest {
                 .containsPattern("b  3 +java.util.concurrent.TimeUnit::toHours")
                 .doesNotContainPattern("b  4 +java.util.concurrent.TimeUnit::toHours")
                 .doesNotContainPattern("b  4 +io.shunt.node.server.CompilerDirectivesTest");
+    }
+
+    /** The JVM silently accepts a pattern for a class that has moved. */
+    @Test
+    void everyPatternMatchesAClass() throws IOException {
+        List<String> classNames = listClassNames();
+
+        assertThat(Stream.of(NodeRole.COORDINATOR, NodeRole.INTAKE, NodeRole.RULE)
+                        .flatMap(CompilerDirectives::streamPatterns)
+                        .filter(pattern -> pattern.startsWith("io/shunt/")))
+                .allSatisfy(pattern -> {
+                    String classRegex = pattern.substring(0, pattern.indexOf('.')).replace("*", ".*");
+                    assertThat(classNames.stream().anyMatch(name -> name.matches(classRegex + "\\.class")))
+                            .as(pattern)
+                            .isTrue();
+                });
+    }
+
+    private static List<String> listClassNames() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (URL url : Collections.list(ClassLoader.getSystemResources("io/shunt"))) {
+            if (url.openConnection() instanceof JarURLConnection jar) {
+                jar.getJarFile().stream().forEach(entry -> names.add(entry.getName()));
+            } else {
+                Path directory = Path.of(URI.create(url.toString()));
+                try (Stream<Path> files = Files.walk(directory)) {
+                    files.forEach(file -> names.add("io/shunt/" + directory.relativize(file)));
+                }
+            }
+        }
+        return names;
     }
 
     static final class Node {
