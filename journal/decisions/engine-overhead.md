@@ -86,3 +86,55 @@ JMH at 20,000 rules, in seven alternating rounds on a four-core virtual machine.
 
 Five earlier rounds gave medians of 0.39 against 0.40, and 0.45 against 0.50. The means of the seven are 10% higher, which this machine's noise can
 neither confirm nor exclude. Nothing was changed.
+
+## With reuse and replicated decisions
+
+At 160,000 scans/s on an idle 32-core machine, one run of 12 s took 42 µs for each scan, against 34 before these two features.
+
+| Thread | µs for each scan | What changed |
+| --- | --- | --- |
+| Coordinator loops | 17.3, from 13.6 | In a profile at 40,000 scans/s, claims and the result cache were about 13% of the loop, and encoding decision records 6% |
+| Intake nodes | 12.3 | A record repeats its scan, so each replica receives and syncs twice the bytes |
+| Rule workers | 5.3 | |
+| Compilers | 5.0 | They were still busy 25 to 37 s after the load began |
+| Catalog replicas, logs, the coordinators' collections | 2.2 | |
+
+That run missed 8.7% of its screens. Of those, 60% were attributed to the client: the load generator took 44 µs for each scan and sent up to 280 ms late, so the run says little about the cluster's capacity.
+At 30,000 scans/s, the generator's profile has 20% in its collector, 18% in its histories and 18% in wake-ups for single arrivals.
+
+**Wrong guess: that one of the new features held a large cost.** No method of the loop has over 4% of its samples. The largest are the first touches of a row in each of its four phases, which are 10 to 25 ms apart,
+and so miss the processor's cache. The loop allocates about 4.5 KB for each scan. The target of 15 µs still needs batches of screens as columns, which were not built.
+
+The shares below are from profiles on a machine with a load average of 20 to 68, whose whole runs differ by more than these gains.
+
+| Change | Gain by itself |
+| --- | --- |
+| A cache of the codes of irregular HS fields | Their parser was 15% of a small rule worker's engine time, and 6% of a large one's. The hit rate was not measured |
+| `ScorerSet` keeps an array, and the result cache compares a verdict with the previous one before it hashes it | They were about 2.5% of a coordinator's loop each |
+| A Bloom filter for each generation of the result cache | Its lookups and insertions fell from about 19% to 13% of a coordinator, in a sweep of a million rows that are not cached |
+| The row index loads the slots of a whole page first | From 9% to 5.5%, in that sweep |
+| Both | That sweep took 7.3 and 7.8 s of the coordinator's CPU time before, and 5.9 and 5.4 s after, 45 minutes later |
+
+### More C2 on small nodes
+
+Nodes with at most one core spend 16% of their engine time in C1 code. Four variants ran side by side for 20 s, on two intake nodes and one rule worker each. The kernel's time is the control, because the nodes' loads differ.
+
+| Variant | User over kernel time: intake, rule | CPU seconds until the load began | Compilers during the run, relative |
+| --- | --- | --- | --- |
+| **Today's flags** | 1.33, 2.39 | 16 | 1 |
+| C2 for all code in the warm-up | 1.25, 2.20 | 29 | 1 |
+| That, with deep inlining and the default trap limits | 1.15, 2.00 | 54 | 9 to 20 |
+| Today's patterns, 12 levels of inlining and the default trap limits | 1.25, 2.11 | 17 | 2 to 4 |
+
+So the compiler's flags can save at most 8% of an intake node's time and 12% of a rule worker's, for three times the start-up. None was kept.
+
+### The fleet
+
+`larkspur-peak` at 40,000 scans/s on real machines took 790 µs for each scan: 373 on intake nodes, 258 on coordinators, 129 on join workers and 30 on the catalog. Screens took 28 ms at p50 and about 48 at p99 in quiet seconds.
+An intake node got 36 writes a second, at about 940 µs each with its reads and idle work. The targets of 450 µs and 35 ms conflict at these unit costs: the p99 needs shorter intervals, and each message wakes a cold process.
+
+| Idea, not built | Estimated gain |
+| --- | --- |
+| The fourth replica of a group gets its writes every 200 ms | 80 µs, for a p99 that is 2 ms higher, because a write then waits for the slowest of three. Reads would have to avoid that replica |
+| A relayed pin leaves earlier by the time that a round takes | At 160,000 scans/s, 3.6 ms of a pin's 20, but under 2 ms of a screen's, whose join takes as long |
+| Sweeps share the screens' pin rounds | 15 µs on `peak-cell`, and almost nothing behind relays |

@@ -98,3 +98,31 @@ Commit 007eea2, on a virtual machine with 32 AMD EPYC vCPUs, of which builds sha
 | The same, 200,000 | 149 (161) | 341 (377) | 2,431 (2,630) |
 
 `shunt --version` takes 0.60 to 0.74 s, and `shunt cluster up` has its 14 nodes ready in 9.7 s (three runs each).
+
+## Release 0.4.0, and the gateway
+
+`InterfaceBenchmark` ran on five cores of a shared machine, so its ten nodes had only the C1 compiler. These figures cannot be compared with those above.
+
+| Operation, median (worst) of three, ms | Java | HTTP | Command line |
+| --- | --- | --- | --- |
+| Screen 1 | 5.9 (7.4) | 9.5 (11) | 755 (818) |
+| Screen 10,000 | 150 (167) | 262 (268) | 926 (954) |
+| Store 10,000 | 57 (68) | 113 (134) | No command |
+| Sweep and list 100 | 5.5 (5.8) | 5.6 (5.7) | 576 (625) |
+| Sweep and list 1,000,000 | 9,937 (10,787) | 11,532 (11,774) | 12,156 (14,381) |
+| Change 20,000 rules | 597 (641) | 704 (1,003) | 2,202 (2,358) |
+
+An import of 200,000 rules then exceeded its deadline of 60 s, while a second cluster was overloading the same cores. It was not repeated.
+
+The large sweep was the worst gap. With C2 it took 7.2 and 8.1 s over HTTP, bound by cache misses on the coordinator, and [now takes](engine-overhead.md#with-reuse-and-replicated-decisions) 6.1 and 6.7 s at a load average of 44.
+**Open:** the replicas spent 10 to 13 CPU seconds on it, mostly to count its rows for the row limit. All rows had the same second, and each key partition of a second reads all of it.
+
+A script alternated between a coordinator and a newly started gateway, on shapes that nothing was tuned for. Cells are the median (worst) in ms.
+
+| Screen | Runs | Coordinator | Gateway |
+| --- | --- | --- | --- |
+| 1 scan | 40 | 4.3 (11) | 7.3 (15) |
+| 300 scans | 8 | 11 (13) | 19 (33) |
+| 300 with Cyrillic and Han text | 8 | 13 (22) | 23 (29) |
+| 300 with descriptions of 1,900 characters | 8 | 18 (26) | 37 (50) |
+| 50,000 scans | 3 | 763 (834) | 478 (774) |

@@ -60,7 +60,7 @@ final class CompilerDirectives {
             "io/shunt/storage/row/RowFilter.*",
             "io/shunt/worker/Slice*.*",
             "io/shunt/query/execution/read/Recall*.*",
-"io/shunt/query/execution/result/Recall*.*",
+            "io/shunt/query/execution/result/Recall*.*",
             "io/shunt/protocol/codec/RowKeySet.*",
             "io/shunt/protocol/codec/ScanParser.*",
             "io/shunt/rules/DeltaIndex.isCandidate",

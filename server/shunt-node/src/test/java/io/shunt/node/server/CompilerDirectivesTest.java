@@ -1,20 +1,20 @@
 package io.shunt.node.server;
 
-import java.nio.file.Files;
-import java.net.JarURLConnection;
-import java.net.URI;
-import java.net.URL;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Directives apply to a whole JVM, so the test starts one. */
@@ -50,7 +50,8 @@ final class CompilerDirectivesTest {
                         .flatMap(CompilerDirectives::streamPatterns)
                         .filter(pattern -> pattern.startsWith("io/shunt/")))
                 .allSatisfy(pattern -> {
-                    String classRegex = pattern.substring(0, pattern.indexOf('.')).replace("*", ".*");
+                    String classRegex =
+                            pattern.substring(0, pattern.indexOf('.')).replace("*", ".*");
                     assertThat(classNames.stream().anyMatch(name -> name.matches(classRegex + "\\.class")))
                             .as(pattern)
                             .isTrue();
