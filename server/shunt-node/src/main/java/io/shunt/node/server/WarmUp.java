@@ -55,10 +55,13 @@ final class WarmUp {
     private final WarmUpCluster cluster;
     private final ShuntClient client;
     private final List<String> stations;
-    private Instant now = Instant.now();
+    private final NodeRole role;
+private final Instant start = Instant.now();
+private Instant now = start;
     private int answeredCount;
 
-    private WarmUp(WarmUpCluster cluster, ShuntClient client) {
+    private WarmUp(NodeRole role, WarmUpCluster cluster, ShuntClient client) {
+this.role = role;
         this.cluster = cluster;
         this.client = client;
         stations = cluster.getStations();
@@ -71,7 +74,7 @@ final class WarmUp {
         loadTransforms();
         try (var cluster = new WarmUpCluster(role, enablesFaults);
                 ShuntClient client = connectClient(cluster.start(config))) {
-            var warmUp = new WarmUp(cluster, client);
+            var warmUp = new WarmUp(role, cluster, client);
             try {
                 warmUp.runRounds(roundCount, isCancelled);
             } catch (CompletionException e) {
@@ -132,10 +135,15 @@ final class WarmUp {
                 ? WireClient.of(client).callCatalog(activation, TIMEOUT)
                 : client.changeRules(RuleChange.of(List.of(createRule(changeIndex)), List.of()), TIMEOUT);
         runRound(TIMEOUT);
-        var _ = change.join();
-    }
+var _ = change.join();
+if (role == NodeRole.COORDINATOR) {
+// A round has too few rows to get the code that updates a cached verdict compiled.
+var sweep = new SweepRequest(start, now, stations, null, false, TIMEOUT, false);
+var _ = client.sweep(sweep).join();
+}
+}
 
-    /** The first change of a group would otherwise initialize classes, and so discard the compiled code of writes and reads. */
+/** The first change of a group would otherwise initialize classes, and so discard the compiled code of writes and reads. */
     private void changeGroup() {
         ReplicaGroup group = cluster.getFirstGroup();
         CatalogRequest request = CatalogRequest.newBuilder()
