@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *       join if it holds for the new scores.
  * </ol>
  *
- * <p>A screen only contributes. It computes all its rows, so its latency depends on no other query.
+ * <p>A screen only contributes. It waits for no other query, and takes no score from the cache.
  */
 public final class ReuseSession<R> {
     /** A subscriber repeats the running task of a less urgent owner after this share of its remaining time. */
@@ -41,6 +41,7 @@ public final class ReuseSession<R> {
     private int scoreHitCount;
     private @Nullable RowClaim firstClaim;
     private boolean mayOwnRows = true;
+private boolean isRestartedScreen;
 
     /** The subscriptions to owners with later deadlines. */
     private List<UrgentSubscription<R>> urgentSubscriptions = List.of();
@@ -71,7 +72,12 @@ public final class ReuseSession<R> {
         return lane == Lane.SCREEN ? 1 : reuse.getJoinShare();
     }
 
-    /** Offers a new row. The row is then finished, parked or queued for its join, or else the pipeline starts it as usual. */
+    /** Lets the rows of a screen that starts again under other scorers keep the verdicts of its first start. */
+public void markRestartedScreen() {
+isRestartedScreen = true;
+}
+
+/** Offers a new row. The row is then finished, parked or queued for its join, or else the pipeline starts it as usual. */
     public void addRow(R row) {
         if (!reuse.isEnabled) {
             return;
@@ -79,6 +85,9 @@ public final class ReuseSession<R> {
         RowKey key = pipeline.getKey(row);
         if (lane == Lane.SCREEN) {
             claimRow(key, row);
+if (isRestartedScreen && findEarlierMatch(row) != null) {
+pipeline.deferJoin(row);
+}
             return;
         }
         RowResult result = reuse.cache.findResult(key, pipeline.getSnapshot());
@@ -301,9 +310,7 @@ public final class ReuseSession<R> {
             return;
         }
         publishVerdict(row, snapshot, match);
-        if (lane == Lane.SWEEP) {
-            recordOutcome(ReuseOutcome.JOINED);
-        }
+        recordOutcome(ReuseOutcome.JOINED);
     }
 
     private void publishVerdict(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
@@ -360,9 +367,10 @@ public final class ReuseSession<R> {
             case CACHED -> cachedCount++;
             case REBASED -> rebasedCount++;
             case SHARED -> sharedCount++;
-            case JOINED -> {}
-        }
-        reuse.recordOutcome(outcome);
+            case JOINED -> {} }
+if (lane == Lane.SWEEP) {
+reuse.recordOutcome(outcome);
+}
     }
 
     public int getReusedVerdictCount() {

@@ -228,7 +228,10 @@ public final class ScreenExecution extends QueryExecution {
                 sendWrite(nowNanos);
             }
         }
-        newGroup.addRows(request, scans, rows, nowNanos);
+        if (history != null) {
+pipeline.getReuse().markRestartedScreen();
+}
+newGroup.addRows(request, scans, rows, nowNanos);
     }
 
     private void sendWrite(long nowNanos) {
