@@ -76,10 +76,31 @@ and running sweeps share their rejoins instead of each joining all its rows. Tog
 Such seconds average 23 to 25 of the 32 cores, and coordinators fall silent in them. Half of the cell has the same utilization of its workers and missed nothing, so the likely limit is the host.
 That is one run, with a sixth less load on each coordinator, and only real machines can confirm it. The last two of four activations missed 52 screens and the first two 4,482, so cold code may still matter.
 
+## Keeping verdicts across a scorer activation
+
+On 805 real nodes the hosts were 55% busy, and an activation still missed 4,245 screens and 86 sweeps. So the host is not the only limit.
+
+| Option | Assessment |
+| --- | --- |
+| Keep the verdict if the new scores equal the old | Not built. Only the stand-ins keep their scores |
+| The coordinator joins each row with the rules that test scores | Not built. It needs a further catalog request, which scans every rule, and an index that is compiled during the burst |
+| A flag for rows that meet no such rule | Not built. One rule with only a `min_score` would set it on every row |
+| The worker searches with the highest scores, and reports the thresholds | Not built. It gives up the index's pruning by score for every join |
+| **The join records each comparison of a score** | Chosen. The same comparisons give the same match, so the ranges are right by construction, and they cost no further search |
+
+A range can be narrower than necessary, because a pruned subtree counts with its lowest threshold. With the generated rules, which test a score only beside a keyword, nearly every row
+has no range at all, so the gain there does not depend on the stand-ins' equal scores. Each row is still scored under the new digest, at the stand-in's full cost.
+
+A seventh of the cell on five cores, with two activations, two changes of 10,000 rules and four small ones in 30 s, missed 139 screens and 37 sweeps before, and 3 and 0 after. Of those, 25 sweeps and then none
+followed an activation. These are one run each, and the second also has shared deltas and a fix of first-use stalls. On the fleet an activation then missed about 1,900 queries, on slower machines. Those were
+mostly screens that ran during it, and so started again. They now keep their verdicts too, which has not run on the fleet.
+
+In that fleet run the first change of 20 rules, together with the start of the slow rack, missed 26,000 queries, and later changes nearly none. The cause is not established. The warm-up had
+rebased only a few dozen rows, and now rebases thousands.
+
 ## Untried
 
-- After a scorer activation, scoring a row again but joining it only with the rules that test scores. That would leave a quarter of the cold cache's work. Skipping the join when the new scores
-  equal the old ones would do the same in this benchmark alone, whose stand-ins keep their scores, so it was not built.
 - Removing the changed rules' ids from a cached verdict and joining only their new forms, which halves the cost of a rebase, and rebasing on the workers.
+  For a change of half of the rules, that would halve the stand-in's burst. The real matcher's time hardly depends on the rule count, and each worker would build a second index.
 - Making a new epoch or version cheaper for each process. It takes about 10 ms of CPU time there, half of it in the compiler.
 - Sending a hedged screen's verdict to its home.

@@ -42,6 +42,15 @@ Idle workers index 20,000 rules so fast that staging gains nothing there, and it
 One simulated run of `version-skew` (seed 7, 55 s, with `rule_delay` of up to 1.5 s) acknowledged its 20-rule changes in 0.49 to 1.16 s, the import in 1.87 s and its revert in 0.96 s.
 It missed none of 138,292 screens, and refused 1 of 1,604 sweeps.
 
+## A smaller log entry
+
+An import of 20,000 rules took 1.50 to 2.09 s on five shared cores, with replicas and workers at half a core and the workers 50% busy. In the slowest, validation took 1.05 s, staging 0.4 s and the commit 0.5 s.
+The compiled rules were 1.8 of the entry's 3.3 MB, although the workers already had them. The entry now omits them if 90% of the capacity has the staged index.
+
+Validation takes 330 ms of CPU time under C1, and 700 ms the first time. Its profile is flat: compiling is 39%, checking new items 12%, parsing 12% and SHA-256 9%.
+
+`StagedIndex.isAwaited` was suspected of delaying a change. By reading, a worker ignores an offer only while it still builds the previous committed version, which it needs first, and the next poll repeats the offer within 150 ms.
+
 ## What failed
 
 - A worker whose download of the staged change failed first reported it as staged, so as not to delay the commit. The ban was then behind the large change again. It now repeats the download.

@@ -50,6 +50,17 @@ times out. Passes on several threads are untried. Screens [wait for a long sweep
 
 `models/rebase.pml` checks the rebase, attaching roots and the client's order, and five naive variants fail in it.
 
+## Many small sweeps
+
+At 100 sweeps a second, 10 to 20 are running when a version is activated, each with a part on every coordinator. A part whose rows took under two batches joined them again, which together
+added over 100 ms of backlog to workers at 93%. A larger part fetched a delta of its own, so hundreds of requests reached the replicas while they answered pins.
+
+A part now takes the delta from its event loop's cache. If that one is too large to be kept, the part fetches its own only if joining again would take over 250 ms.
+[The gain](sweeps-near-capacity.md#changes) was measured together with shorter batches.
+
+A replica used to build the earlier version's table and parse the whole change before it refused an oversized delta. For an old version, that replays the history on the thread that evaluates bans.
+It now refuses from the sizes of the stored changes. That was not timed by itself.
+
 ## A reused idempotency key
 
 An HTTP sweep with the `Idempotency-Key` of a running one attached to its parts, whose reads had begun earlier. A later call that reused the key by mistake
