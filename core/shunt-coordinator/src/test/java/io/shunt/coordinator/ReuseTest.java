@@ -1,7 +1,7 @@
 package io.shunt.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -291,20 +291,21 @@ class ReuseTest {
     }
 
     /** The screen starts under the last pin, and finishes its rows before its own pin arrives. */
-@Test
-void screenThatRestartsUnderOtherScorersIsNotJoinedAgain() {
-screenAll();
-List<EncodedScan> scans = TestCluster.createScans(SCANS.size() + 3).subList(SCANS.size(), SCANS.size() + 3);
-activateScorer(StandInScorer.createWithoutCost("risk"));
-cluster.pinDelayNanos = MILLISECONDS.toNanos(50);
+    @Test
+    void screenThatRestartsUnderOtherScorersIsNotJoinedAgain() {
+        screenAll();
+        List<EncodedScan> scans = TestCluster.createScans(SCANS.size() + 3).subList(SCANS.size(), SCANS.size() + 3);
+        activateScorer(StandInScorer.createWithoutCost("risk"));
+        cluster.pinDelayNanos = MILLISECONDS.toNanos(50);
 
-ResultSummary result = assertExactResult(cluster.await(cluster.screen(scans, 500)), scans, 1);
+        ResultSummary result = assertExactResult(cluster.await(cluster.screen(scans, 500)), scans, 1);
 
-assertThat(result.getScorerDigest()).isEqualTo(1);
-assertThat(List.of(scoredRowCount, joinedRowCount)).containsExactly(6, 3);
-}
+        assertThat(result.getScorerDigest()).isEqualTo(1);
+        assertThat(List.of(scoredRowCount, joinedRowCount)).containsExactly(6, 3);
+        assertThat(result.getTrace().getReuse().getRebasedRowCount()).isEqualTo(3);
+    }
 
-@Test
+    @Test
     void joinsAgainIfBothTheScorersAndTheRulesHaveChanged() {
         screenAll();
         activateScorer(StandInScorer.createWithoutCost("risk"));

@@ -41,7 +41,7 @@ public final class ReuseSession<R> {
     private int scoreHitCount;
     private @Nullable RowClaim firstClaim;
     private boolean mayOwnRows = true;
-private boolean isRestartedScreen;
+    private boolean isRestartedScreen;
 
     /** The subscriptions to owners with later deadlines. */
     private List<UrgentSubscription<R>> urgentSubscriptions = List.of();
@@ -73,11 +73,11 @@ private boolean isRestartedScreen;
     }
 
     /** Lets the rows of a screen that starts again under other scorers keep the verdicts of its first start. */
-public void markRestartedScreen() {
-isRestartedScreen = true;
-}
+    public void markRestartedScreen() {
+        isRestartedScreen = true;
+    }
 
-/** Offers a new row. The row is then finished, parked or queued for its join, or else the pipeline starts it as usual. */
+    /** Offers a new row. The row is then finished, parked or queued for its join, or else the pipeline starts it as usual. */
     public void addRow(R row) {
         if (!reuse.isEnabled) {
             return;
@@ -85,9 +85,9 @@ isRestartedScreen = true;
         RowKey key = pipeline.getKey(row);
         if (lane == Lane.SCREEN) {
             claimRow(key, row);
-if (isRestartedScreen && findEarlierMatch(row) != null) {
-pipeline.deferJoin(row);
-}
+            if (isRestartedScreen && findEarlierMatch(row) != null) {
+                pipeline.deferJoin(row);
+            }
             return;
         }
         RowResult result = reuse.cache.findResult(key, pipeline.getSnapshot());
@@ -367,10 +367,11 @@ pipeline.deferJoin(row);
             case CACHED -> cachedCount++;
             case REBASED -> rebasedCount++;
             case SHARED -> sharedCount++;
-            case JOINED -> {} }
-if (lane == Lane.SWEEP) {
-reuse.recordOutcome(outcome);
-}
+            case JOINED -> {}
+        }
+        if (lane == Lane.SWEEP) {
+            reuse.recordOutcome(outcome);
+        }
     }
 
     public int getReusedVerdictCount() {

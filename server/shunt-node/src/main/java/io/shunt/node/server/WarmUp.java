@@ -56,12 +56,12 @@ final class WarmUp {
     private final ShuntClient client;
     private final List<String> stations;
     private final NodeRole role;
-private final Instant start = Instant.now();
-private Instant now = start;
+    private final Instant start = Instant.now();
+    private Instant now = start;
     private int answeredCount;
 
     private WarmUp(NodeRole role, WarmUpCluster cluster, ShuntClient client) {
-this.role = role;
+        this.role = role;
         this.cluster = cluster;
         this.client = client;
         stations = cluster.getStations();
@@ -135,15 +135,15 @@ this.role = role;
                 ? WireClient.of(client).callCatalog(activation, TIMEOUT)
                 : client.changeRules(RuleChange.of(List.of(createRule(changeIndex)), List.of()), TIMEOUT);
         runRound(TIMEOUT);
-var _ = change.join();
-if (role == NodeRole.COORDINATOR) {
-// A round has too few rows to get the code that updates a cached verdict compiled.
-var sweep = new SweepRequest(start, now, stations, null, false, TIMEOUT, false);
-var _ = client.sweep(sweep).join();
-}
-}
+        var _ = change.join();
+        if (role == NodeRole.COORDINATOR) {
+            // A round has too few rows to get the code that updates a cached verdict compiled.
+            var sweep = new SweepRequest(start, now, stations, null, false, TIMEOUT, false);
+            var _ = client.sweep(sweep).join();
+        }
+    }
 
-/** The first change of a group would otherwise initialize classes, and so discard the compiled code of writes and reads. */
+    /** The first change of a group would otherwise initialize classes, and so discard the compiled code of writes and reads. */
     private void changeGroup() {
         ReplicaGroup group = cluster.getFirstGroup();
         CatalogRequest request = CatalogRequest.newBuilder()

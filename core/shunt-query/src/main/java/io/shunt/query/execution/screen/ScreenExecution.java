@@ -229,9 +229,9 @@ public final class ScreenExecution extends QueryExecution {
             }
         }
         if (history != null) {
-pipeline.getReuse().markRestartedScreen();
-}
-newGroup.addRows(request, scans, rows, nowNanos);
+            pipeline.getReuse().markRestartedScreen();
+        }
+        newGroup.addRows(request, scans, rows, nowNanos);
     }
 
     private void sendWrite(long nowNanos) {
@@ -393,6 +393,11 @@ newGroup.addRows(request, scans, rows, nowNanos);
     @Override
     protected void writeHistory(QueryTrace.Builder trace, long nowNanos) {
         getHistory().selectRows(rows).writeTo(trace, request.arrivalNanos(), nowNanos);
+        RowPipeline pipeline = findPipeline();
+        // Only a restarted screen reuses verdicts, and it has a pipeline of its own.
+        if (pipeline != null && pipeline.getReuse().getReusedVerdictCount() > 0) {
+            trace.setReuse(pipeline.getReuse().describeReuse());
+        }
     }
 
     @Override
