@@ -37,7 +37,8 @@ class ConsoleFaultIT {
         browser.waitForText("#history", "no version yet");
         browser.click("#next-matches", "");
         assertThat(browser.getText("#error")).isEmpty();
-        assertThat(browser.countElements(".pager [aria-disabled=true]")).isEqualTo(2);
+        assertThat(browser.countElements(".pager [id$=-matches][aria-disabled=true]"))
+                .isEqualTo(2);
         browser.click("nav a", "Overview");
     }
 
