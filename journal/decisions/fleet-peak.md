@@ -37,3 +37,29 @@ Without reuse, the join workers used only 80% of their limits and the intake nod
 ## Second runs
 
 The causes above have been worked on in the cell and the simulator, neither of which had shown all of them. What remains on the fleet? And does it keep its rates when a zone of 268 nodes vanishes, with 100 groups shrinking at once?
+
+Commit 13d6b358, on another draw of machines, from which the hypervisor took 20 to 24 cores. Two attempts before these were cancelled: a first start waits for every node, and one machine needed over 140 s. It was replaced.
+Both runs are void, because their load generators lagged by 24 and 43 ms at p99.9.
+
+| Workload | Seed | Screens missed | Sweeps missed | `belt` p50, p99, ms | Violations |
+| --- | --- | --- | --- | --- | --- |
+| The 110 s at 160,000 scans/s | 311 | 30,346 of 8,320,398 | 463 of 11,075 | 40, 145 | Two of P6: one client reported two timeouts 0.48 s late, in the first 0.2 s of the warm-up |
+| `larkspur-zones` | 313 | 446,069 of 5,995,370 | 4,693 of 15,030 | 51, 267 | None |
+
+**At the peak load,** the slow rack's coordinators and the change of 10,000 rules now cost a few hundred screens each, and the activation 1,712. But the first change of 20 rules, half a second before the slow rack, cost 25,751 screens in four seconds.
+Later changes cost almost none, so cold code was suspected, and the warm-up now updates cached verdicts.
+
+**The loss of a zone** itself cost 85 screens and 22 sweeps. The repair cost the rest, and 81% of the missed screens waited for a pin, in the seconds with new epochs.
+
+| Span, s | Event | Screens missed |
+| --- | --- | --- |
+| 18 to 22 | 67 groups shrink | 16,158 |
+| 33 to 46 | All of them grow again at once, which fills the intake nodes | 91,926 |
+| 47 to 89 | Two zones. The leader searched all nodes for a better zone for every member, each second, used 85% of its core, and twice stepped down as slow. That search now takes 5 ms instead of 100 | 166 |
+| 90 to 149 | The zone returns. Its processes warm up without a limit, on machines that they share with serving nodes | 337,726 |
+
+`zone-loss`, a tenth of the size, had missed nothing in the same hour.
+
+## Third runs
+
+The second runs were slower even in quiet seconds. Were the machines the cause, or the code? Only both commits on the same machines can tell.
