@@ -40,7 +40,7 @@ Real processes on three shared cores of a busy machine, one run each, with three
 | 200,000 rules, with the command line | The approval took 6.3 s, and the diff over HTTP 0.6 s. The review with its effect on scans took 27 s, because each window sends the whole change |
 | A schedule that modifies all of them, across the loss of every catalog disk and a restore | It was active 9 s after its time, as seen by a poll every 2 s |
 
-Of 240 seeds of random faults with proposals, none broke a promise. One ended while the leader had just begun to repair a replica group, which the final check reports.
+Of 240 seeds of random faults with proposals, none broke a promise. One ended while the leader had just begun to repair a replica group, which the final check reports. After the fixes above and other changes of the engine, 330 seeds ran without a failure, that one included.
 
 ## Cost
 
