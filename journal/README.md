@@ -22,6 +22,8 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Enforcing the deadline in the client](decisions/client-deadline.md)
 - [Client: failover and the order of versions](decisions/client-failover.md)
 - [Cold start](decisions/cold-start.md)
+- [Stalls at the first use of code](decisions/first-use-stalls.md)
+- [The cost of a topology epoch](decisions/epoch-cost.md)
 - [Collector pauses](decisions/collector-pauses.md)
 - [What the fixes after 0.2.0 cost](decisions/correctness-costs.md)
 - [CPU limits with cgroups](decisions/cpu-limits.md)

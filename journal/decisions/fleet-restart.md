@@ -52,3 +52,16 @@ Holding C2 back until the backlog has gone was not tried: a directive that exclu
 A starting intake node asked every coordinator for its last acknowledgements, which is 320,000 connections in a fleet of 3,205 nodes.
 Asking only its groups' homes would miss the writes of moved groups and of HTTP callers. So the node tells the catalog replicas which coordinators have written to it,
 and with over 16 coordinator loops the next start asks only those. A coordinator that has not answered stays in the list.
+
+## The compiler's thresholds
+
+`fleet-restart` at its full size, on 32 cores that its 85 starting processes saturate, missed queries until 22 s after the start, in one run.
+Ten nodes on five cores at 1,600 scans/s, one run each:
+
+| Compiler flags | Last second with over 1% of screens missed, from the start |
+| --- | --- |
+| As shipped | 18 s, and 26 s for 24 screens |
+| The JVM's default thresholds | 10 s |
+| C1 alone | 8 s |
+
+So the low thresholds, which exist for the warm-up, cost a cold node most of its delay. They are fixed when the JVM starts, so the launcher would have to probe the peers. That is not built.
