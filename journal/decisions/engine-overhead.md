@@ -96,8 +96,8 @@ At 160,000 scans/s on an idle 32-core machine, one run of 12 s took 42 µs for e
 | Coordinator loops | 17.3, from 13.6 | In a profile at 40,000 scans/s, claims and the result cache were about 13% of the loop, and encoding decision records 6% |
 | Intake nodes | 12.3 | A record repeats its scan, so each replica receives and syncs twice the bytes |
 | Rule workers | 5.3 | |
-| Compilers | 5.0 | They were still busy 25 to 37 s after the load began |
-| Catalog replicas, logs, the coordinators' collections | 2.2 | |
+| Compilers | 4.8 | They were still busy 25 to 37 s after the load began |
+| Catalog replicas, logs, the coordinators' collections | 2.5 | |
 
 That run missed 8.7% of its screens. Of those, 60% were attributed to the client: the load generator took 44 µs for each scan and sent up to 280 ms late, so the run says little about the cluster's capacity.
 At 30,000 scans/s, the generator's profile has 20% in its collector, 18% in its histories and 18% in wake-ups for single arrivals.
@@ -109,7 +109,7 @@ The shares below are from profiles on a machine with a load average of 20 to 68,
 
 | Change | Gain by itself |
 | --- | --- |
-| A cache of the codes of irregular HS fields | Their parser was 15% of a small rule worker's engine time, and 6% of a large one's. The hit rate was not measured |
+| A cache of the codes of irregular HS fields | Their parser was 15% of a small rule worker's engine time, and about 8% of a large one's. The hit rate was not measured |
 | `ScorerSet` keeps an array, and the result cache compares a verdict with the previous one before it hashes it | They were about 2.5% of a coordinator's loop each |
 | A Bloom filter for each generation of the result cache | Its lookups and insertions fell from about 19% to 13% of a coordinator, in a sweep of a million rows that are not cached |
 | The row index loads the slots of a whole page first | From 9% to 5.5%, in that sweep |
