@@ -40,6 +40,32 @@ The job runs under `shunt bench`, so the launcher, CPU limits, faults, load gene
 
 Below its capacity it is fast: at 1,000 scans/s on three workers, with `throttle` limits, `chained` had a p50 of 1.7 ms and a p99 of 3.6 ms (one run of 5 s).
 
+## Tuning
+
+These runs had four task managers with 2.8 cores, at 4,000 scans/s without faults, on five cores of a shared machine. Each is one run of 12 s.
+
+| Change, cumulative | Engine µs for each scan | Missed |
+| --- | --- | --- |
+| The client sends 2 ms of screens in one packet, and a task flushes only before another client's screen | 172, of which 40 in C2 and 35 in Pekko's timers and heartbeats | 10.7% |
+| One hand-off for a packet's responses, C1 only, timer ticks of 100 ms, heartbeats every 2 s | 103 | 0 |
+| Packets of 6 ms, at 4,500 scans/s | 73 | 8.5% |
+| **Packets of 3 ms, and a hedge budget of 3% instead of 20%,** in 15 s with pauses of 2% | 97 | 1.0% |
+
+**Wrong guess: that a write without a flush does not wake Netty's loop.** `ManualIoEventLoop` wakes for every task.
+
+With the second row's settings, the full `screens-only` on an idle machine missed 1.6% at a median of 140 ms, and its work ratio was 1.16. A pause starts a backlog, every screen is then hedged,
+and the copies keep the task managers full. The smaller budget is meant to end that, and was not run at full size.
+
+## With the same CPU
+
+Each system had 4.2 cores under `cgroup` limits, for 15 s of `screens-only` with seed 11, no faults and one rule change. Shunt had three rule workers of 0.75 cores, four intake nodes of 0.3, a coordinator of 0.6 and
+a catalog replica of 0.15. Flink had four task managers of one core, and a job manager of 0.2. [performance.md](../../docs/performance.md#peers) has the runs.
+
+Flink's highest rate without a miss was between 6,400 and 7,100 scans/s, and Shunt's between 4,400 and 5,000. **Flink wins by about 1.4 times.** Any of its cores can run any stage, and it has no writes, pins or coordinator.
+With no engine at all, Shunt's rule workers could join only 5,600 scans/s here.
+
+Shunt's run at 5,000 also showed a defect: its intake nodes were idle while the rule workers scored. See [the bug](../bugs/idle-intake-nodes-under-overload.md).
+
 ## What failed
 
 - The first client passed unresolved addresses to a bootstrap that has no resolver, and so never connected. The benchmark retried the first rule version, the retry

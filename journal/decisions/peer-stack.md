@@ -133,3 +133,17 @@ The guests differed as much as the limits did; the one with 100 used 10% more CP
 
 A stand-in with `score_wait_us` runs on 32 threads, which were not tuned. Any other runs on the event loop, where a poison row stalls the worker. A scorer's
 exception is `UNAVAILABLE`, which the hedging policy retries at once. There is no quarantine, so a poison row fails its whole batch of screens.
+
+## On a small cell
+
+`peak-cell` was cut to 4 intake nodes, 6 rule workers, 2 coordinators and 4 clients at 500 scans/s, with sweeps of 2 stations. Every node but the catalog replica paused 1.5% of the time, and one rule worker was ten times slower for 10 of the 25 s.
+Each row is one run with seed 1 and `cgroup` limits, on five cores of a shared machine.
+
+| Setting | Screens missed, of 6,272 | Sweeps missed, of 2,553 | Engine µs for each scan |
+| --- | --- | --- | --- |
+| The defaults | 1 | 18 | 2,355, of which 720 in the compilers |
+| C1 only | 0 | 12 | 2,450 |
+| That, with batches of 5 and 6 ms, and hedges after 50 ms (client), 25 and 70 ms (join) and 30 ms (read). The host stole 7 s | 8 | 24 | 2,817 |
+| Shunt without reuse | 0 | 0 | 1,449 |
+
+The defaults stay: C1 alone costs as much as C2 with its compilation, and earlier hedges did not help.
