@@ -1,17 +1,12 @@
 package io.shunt.storage;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
@@ -21,24 +16,17 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.IntakeHealth;
-import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
-import io.shunt.protocol.wire.RowCursor;
-import io.shunt.protocol.wire.RowPage;
-import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.StorageMessage;
-import io.shunt.protocol.wire.TimeRange;
 import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.OverlayDisk;
-import io.shunt.storage.row.Rows;
-import io.shunt.storage.store.Bucket;
 import io.shunt.storage.store.HistoryReader;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
@@ -71,6 +59,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final RollbackDetector rollbackDetector;
     private final StationCheck stationCheck;
     private final WriteHandler writeHandler;
+    private final ReadHandler readHandler;
     private final HistoryHandler historyHandler;
     private final Map<Integer, GroupReplica> replicaByGroupId = new TreeMap<>();
     /** Every group of {@link #topology}. */
@@ -145,6 +134,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         });
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
+        this.readHandler = new ReadHandler(store, this::findReadableReplica);
         this.historyHandler = new HistoryHandler(
                 store, new HistoryReader(context.loop(), store, disk, readExecutor), this::findReadableReplica);
         this.scrubber = new Scrubber(context, store, disk, readExecutor);
@@ -393,10 +383,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     @Override
     public void readPage(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
         if (needsLaterEpoch(slice.getRange())
-                && epochGate.tryDefer(slice.getSerializedSize(), () -> readPageNow(slice, visitor, onPage))) {
+                && epochGate.tryDefer(slice.getSerializedSize(), () -> readHandler.readPage(slice, visitor, onPage))) {
             return;
         }
-        readPageNow(slice, visitor, onPage);
+        readHandler.readPage(slice, visitor, onPage);
     }
 
     /** In the epochs that this node has missed, it may have left the group and been added again. */
@@ -417,95 +407,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 : null;
     }
 
-    private void readPageNow(ScanSlice slice, @Nullable RowVisitor visitor, Consumer<ScanPage> onPage) {
-        GroupReplica replica = findReadableReplica(slice.getRange());
-        RowQuery.Builder query = replica == null ? null : createQuery(slice.getRange(), replica);
-        if (replica == null || query == null || store.window.isOutdatedFor(slice)) {
-            onPage.accept(createEmptyPage(ScanPage.Status.UNAVAILABLE));
-            return;
-        }
-        // A fast wall clock may cause a refusal, but no omission: only the watermark proves that a row has expired.
-        long fromNanos = slice.getSkipsExpiredRows()
-                ? Math.max(query.getRange().getFromNanos(), SECONDS.toNanos(store.state.getWatermarkSecond()))
-                : query.getRange().getFromNanos();
-        if (!slice.getSkipsExpiredRows()
-                && fromNanos
-                        < store.getAcceptedRange().getFromNanos()
-                                - MILLISECONDS.toNanos(store.window.getReadGraceMillis())) {
-            onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
-            return;
-        }
-        TimeRange requestedRange = query.getRange();
-        query.setPartitionMask(slice.getPartitionMask())
-                .setPartitionIndex(slice.getPartitionIndex())
-                .getRangeBuilder()
-                .setFromNanos(fromNanos);
-        var priority = slice.hasRequiredFrom() ? PageReader.Priority.JOB : PageReader.Priority.QUERY;
-        replica.responder.readPage(query.build(), visitor, priority, page -> {
-            ScanPage.Status refusal = store.purgePolicy.checkRange(requestedRange, slice.getSkipsExpiredRows());
-            if (refusal != null) {
-                onPage.accept(createEmptyPage(refusal));
-            } else if (hasPurgedRequiredRows(slice)) {
-                onPage.accept(createEmptyPage(ScanPage.Status.OUTSIDE_RETENTION));
-            } else if (Rows.toEpochSecond(fromNanos) < store.state.getWatermarkSecond()) {
-                // A job may skip these rows, so its read succeeds when it is repeated.
-                onPage.accept(createEmptyPage(
-                        slice.hasRequiredFrom() ? ScanPage.Status.BUSY : ScanPage.Status.OUTSIDE_RETENTION));
-            } else if (page == null || findReadableReplica(slice.getRange()) == null) {
-                onPage.accept(createEmptyPage(
-                        replica.responder.isBusy(query.build()) ? ScanPage.Status.BUSY : ScanPage.Status.UNAVAILABLE));
-            } else {
-                ScanPage.Builder result = ScanPage.newBuilder()
-                        .setStatus(page.hasNextCursor() ? ScanPage.Status.PARTIAL : ScanPage.Status.COMPLETE)
-                        .setNextCursor(page.getNextCursor().toByteString());
-                onPage.accept(visitor == null ? addRows(result, page) : result.build());
-            }
-        });
-    }
-
-    private boolean hasPurgedRequiredRows(ScanSlice slice) {
-        if (!slice.hasRequiredFrom()) {
-            return false;
-        }
-        TimeRange range = toTimeRange(slice.getRange());
-        long fromNanos =
-                Math.max(range.getFromNanos(), Rows.toEpochNanos(ScanCodec.decodeTime(slice.getRequiredFrom())));
-        return fromNanos < range.getToNanos()
-                && store.purgePolicy.checkRange(
-                                range.toBuilder().setFromNanos(fromNanos).build(), /* skipsExpiredRows= */ false)
-                        != null;
-    }
-
-    /** The index has a digest of the durable rows of each second, for all stations together. */
     @Override
     public @Nullable ScanDigest findDigest(ScanSlice slice) {
-        ScanRange range = slice.getRange();
-        GroupReplica replica = findReadableReplica(range);
-        if (replica == null
-                || store.purgePolicy.checkRange(toTimeRange(range), /* skipsExpiredRows= */ false) != null
-                || store.writer.hasUnwrittenRowsToRead()
-                || slice.getPartitionMask() != 0
-                || range.getFrom().getNano() != 0
-                || range.getTo().getNano() != 0
-                || !range.getStationsList().containsAll(replica.group.getStationsList())
-                || range.getFrom().getEpochSecond()
-                        <= Rows.toEpochSecond(store.getAcceptedRange().getFromNanos())) {
-            return null;
-        }
-        var total = new Bucket();
-        for (Bucket bucket : store.index
-                .getBuckets(range.getGroupId())
-                .subMap(range.getFrom().getEpochSecond(), range.getTo().getEpochSecond())
-                .values()) {
-            if (bucket.cachedRows != null) {
-                return null;
-            }
-            total.merge(bucket);
-        }
-        return ScanDigest.newBuilder()
-                .setRowCount(total.getScanCount())
-                .setKeyHighSum(total.getScanKeySum())
-                .build();
+        return readHandler.findDigest(slice);
     }
 
     @Override
@@ -571,47 +475,5 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .filter(replica -> !isGroupRecovered(replica.group.getId())
                         && (!topology.isGroupEmpty(replica.group.getId())
                                 || replica.group.getStationsList().contains(context.nodeId())));
-    }
-
-    private static TimeRange toTimeRange(ScanRange range) {
-        return TimeRange.newBuilder()
-                .setFromNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getFrom())))
-                .setToNanos(Rows.toEpochNanos(ScanCodec.decodeTime(range.getTo())))
-                .build();
-    }
-
-    /** Returns null if the range names a station of another group, or if its cursor is malformed. */
-    private static RowQuery.@Nullable Builder createQuery(ScanRange range, GroupReplica replica) {
-        RowQuery.Builder query = RowQuery.newBuilder().setRange(toTimeRange(range));
-        for (String station : range.getStationsList()) {
-            int stationIndex = replica.group.getStationsList().indexOf(station);
-            if (stationIndex < 0) {
-                return null;
-            }
-            query.addStationIndexes(stationIndex);
-        }
-        if (range.getCursor().isEmpty()) {
-            return query;
-        }
-        try {
-            return query.setCursor(RowCursor.parseFrom(range.getCursor()));
-        } catch (InvalidProtocolBufferException _) {
-            return null;
-        }
-    }
-
-    private static ScanPage addRows(ScanPage.Builder result, RowPage page) {
-
-        Rows.visitRows(
-                page.getRows().toByteArray(),
-                (keyHigh, keyLow, bytes, payloadOffset, payloadLength) -> result.addRows(KeyedScan.newBuilder()
-                        .setKeyHigh(keyHigh)
-                        .setKeyLow(keyLow)
-                        .setPayload(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength))));
-        return result.build();
-    }
-
-    private static ScanPage createEmptyPage(ScanPage.Status status) {
-        return ScanPage.newBuilder().setStatus(status).build();
     }
 }
