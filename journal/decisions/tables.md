@@ -43,6 +43,17 @@ Encoding a table takes 0.9 to 1.2 µs for each scan with its record, on each rep
 | Sweep of a station without rows, over all three days | 11 ms |
 | Recall of 15 million rows | 0.54 to 0.64 million rows for each CPU second, as before |
 
-A lookup reads a page of every table, so for seven days expect 2.3 times as long: within 100 ms only while the index pages are cached. Larger tables would reduce that.
+A lookup reads a page of every table, so for seven days expect 2.3 times as long. Larger tables would reduce that.
+
+Later runs on the same data, at a load average of 24 on the machine:
+
+| Change | Result |
+| --- | --- |
+| Eight threads prefetch the index pages if the first is not cached | Evicted files: p50 88 to 59 ms, maximum 115 to 88 ms. Cached, beside a recall job: 24 and 55 ms |
+| C2 may compile the block reader, HS codes and `RecallScan` after the warm-up, together with the cache of HS codes | A job with 1% hits: 0.47 to 0.54 million rows for each CPU second, which is within the noise |
+| The client decodes a page of the feed in parallel | 177,000 records a second before and after. Not committed |
+
+**A recall's roofline.** Outside a node, with C2 for all code, a row takes 450 ns: reading 6%, LZ4 14%, parsing 15%, the trigram filter 17%, codes and countries 19%, and the rest for keys and the search.
+So this format allows about 2.2 million rows a CPU second, and 333 ns needs columns, or a filter for each block. Tables store rows, so the delta's filter cannot be pushed further down.
 
 **Open.** 26 MB of that heap are the digests of each second, which grow with the retention although not with the rate.

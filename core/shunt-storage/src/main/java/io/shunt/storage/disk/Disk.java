@@ -8,6 +8,8 @@ public interface Disk {
     /** The unit of writes to the device. Power loss can garble every page that was written to since the last sync. */
     int PAGE_BYTES = 4 << 10;
 
+    record Range(String name, int offset, int length) {}
+
     /** Returns the file names in ascending order. */
     List<String> listFiles() throws IOException;
 
@@ -25,6 +27,9 @@ public interface Disk {
         System.arraycopy(content, 0, buffer, 0, content.length);
         return content.length;
     }
+
+    /** Prepares for reads of small {@code ranges}, so that those need not wait for the device one after another. It ignores errors. */
+    default void prefetch(List<Range> ranges) {}
 
     /** Like {@link #read} at offset 0, but from the device, whose damage the page cache can hide. */
     byte[] readUncached(String name, int length) throws IOException;

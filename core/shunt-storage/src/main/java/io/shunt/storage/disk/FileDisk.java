@@ -16,14 +16,23 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** A {@link Disk} in a directory of the file system. */
 public final class FileDisk implements Disk {
     /** A commit writes to a segment and to the journal. */
     private static final int MAX_OPEN_FILE_COUNT = 2;
+
+    private static final int PREFETCH_THREAD_COUNT = 8;
+    private static final ExecutorService PREFETCH_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("scan-prefetch-", 0).factory());
 
     private final Path directory;
     /** In order of last use. */
@@ -66,6 +75,39 @@ public final class FileDisk implements Disk {
                 readDirect(name, offset, readLength, buffer);
             }
             return readLength;
+        }
+    }
+
+    /** Reads the ranges into the page cache in parallel, unless that has the first one. */
+    @Override
+    public void prefetch(List<Range> ranges) {
+        if (ranges.size() < PREFETCH_THREAD_COUNT || isCached(ranges.getFirst())) {
+            return;
+        }
+        Queue<Range> unreadRanges = new ConcurrentLinkedQueue<>(ranges);
+        CompletableFuture.allOf(Stream.generate(
+                                () -> CompletableFuture.runAsync(() -> readRanges(unreadRanges), PREFETCH_EXECUTOR))
+                        .limit(PREFETCH_THREAD_COUNT)
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private void readRanges(Queue<Range> ranges) {
+        for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
+            try {
+                read(range.name(), range.offset(), range.length());
+            } catch (IOException _) {
+                // The read that follows the prefetch reports it.
+            }
+        }
+    }
+
+    private boolean isCached(Range range) {
+        try (FileChannel channel = FileChannel.open(directory.resolve(range.name()), READ)) {
+            return isCached(channel, range.offset(), range.length());
+        } catch (IOException _) {
+            // The read that follows the prefetch reports it.
+            return true;
         }
     }
 

@@ -72,6 +72,11 @@ public final class OverlayDisk implements Disk {
     }
 
     @Override
+    public void prefetch(List<Range> ranges) {
+        disk.prefetch(ranges);
+    }
+
+    @Override
     public byte[] readUncached(String name, int length) throws IOException {
         return findContent(name) == null ? disk.readUncached(name, length) : read(name, 0, length);
     }

@@ -88,6 +88,13 @@ final class BlockReader {
                 : blockNumbers.stream().mapToObj(readDirectory(segment)::get).toList();
     }
 
+    /** Prepares for {@link #findBlocks} on each of {@code tables}. */
+    void prefetchIndexPages(List<Segment> tables, int parcelHash) {
+        disk.prefetch(tables.stream()
+                .map(segment -> requireNonNull(segment.table).locateIndexPage(parcelHash))
+                .toList());
+    }
+
     private void readRange(Segment segment, int startOffset, int length, ObjIntConsumer<byte[]> onRow)
             throws IOException {
         if (readBuffer.length < length) {

@@ -64,6 +64,7 @@ abstract class IndexedRead implements HistoryReader.Read {
     }
 
     private void searchIndexes(List<Segment> tables, BlockReader blocks) throws IOException {
+        blocks.prefetchIndexPages(tables, parcelHash);
         for (Segment table : tables) {
             for (Extent extent : blocks.findBlocks(table, parcelHash)) {
                 if (extent.groupId == groupId && needsBlock(extent)) {

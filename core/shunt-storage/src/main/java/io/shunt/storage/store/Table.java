@@ -148,11 +148,7 @@ final class Table {
 
     /** Sets the numbers of the blocks that have {@code parcelHash}. It usually reads one page. */
     void findBlocks(Disk disk, int parcelHash, BitSet blockNumbers) throws IOException {
-        int pageIndex = Arrays.binarySearch(lastHashes, parcelHash);
-        pageIndex = pageIndex < 0 ? -pageIndex - 1 : pageIndex;
-        while (pageIndex > 0 && lastHashes[pageIndex - 1] == parcelHash) {
-            pageIndex--;
-        }
+        int pageIndex = findFirstPage(parcelHash);
         for (boolean hasMore = true; hasMore && pageIndex < lastHashes.length; pageIndex++) {
             int offset = indexOffset + pageIndex * INDEX_PAGE_BYTES;
             ByteBuffer page = readContent(
@@ -166,6 +162,21 @@ final class Table {
             }
             hasMore = lastHashes[pageIndex] == parcelHash;
         }
+    }
+
+    /** Returns the range that {@link #findBlocks} reads first, which may be empty. */
+    Disk.Range locateIndexPage(int parcelHash) {
+        int offset = Math.min(indexOffset + findFirstPage(parcelHash) * INDEX_PAGE_BYTES, summaryOffset);
+        return new Disk.Range(fileName, offset, Math.min(INDEX_PAGE_BYTES, summaryOffset - offset));
+    }
+
+    private int findFirstPage(int parcelHash) {
+        int pageIndex = Arrays.binarySearch(lastHashes, parcelHash);
+        pageIndex = pageIndex < 0 ? -pageIndex - 1 : pageIndex;
+        while (pageIndex > 0 && lastHashes[pageIndex - 1] == parcelHash) {
+            pageIndex--;
+        }
+        return pageIndex;
     }
 
     private static ByteBuffer readContent(Disk disk, String fileName, int startOffset, int endOffset, byte type)

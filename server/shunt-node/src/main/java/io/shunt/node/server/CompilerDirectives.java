@@ -55,7 +55,9 @@ final class CompilerDirectives {
     /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
     private static final List<String> ROW_PATTERNS = List.of(
             "io/shunt/json/*.*",
-            "io/shunt/storage/store/PageReader.*",
+            "io/shunt/storage/store/PageReader*.*",
+            "io/shunt/storage/store/Block*.*",
+            "io/shunt/storage/store/FeedRead.*",
             "io/shunt/storage/row/Rows.*",
             "io/shunt/storage/row/RowFilter.*",
             "io/shunt/worker/Slice*.*",
@@ -68,6 +70,10 @@ final class CompilerDirectives {
             "io/shunt/rules/RuleIndex.loadFeatures",
             "io/shunt/rules/Segment.findCandidates",
             "io/shunt/rules/Scan*.*",
+            "io/shunt/rules/Hs*.*",
+            "io/shunt/rules/Terms.*",
+            "io/shunt/rules/IntList.*",
+            "io/shunt/rules/LongList.*",
             "io/shunt/rules/PhraseSearch.*",
             "io/shunt/rules/TrigramFilter.mayOccur",
             "io/shunt/rules/KeyFilter.has*",
