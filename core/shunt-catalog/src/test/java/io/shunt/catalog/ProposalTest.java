@@ -62,6 +62,21 @@ class ProposalTest {
     }
 
     @Test
+    void startsTheRecallJobOfAProposalWhenThatIsApplied() {
+        long id = fixture.propose(editOptions(createUpsert("horn"), options -> options.setRecall(true)), null);
+        assertThat(cluster.pin("coordinator-1").topology().getState().getRecallJobsList())
+                .isEmpty();
+
+        long version = fixture.approve(id).version();
+
+        assertThat(cluster.pin("coordinator-1").topology().getState().getRecallJobsList())
+                .singleElement()
+                .matches(job ->
+                        job.getId() == version && job.getSpec().getSinceVersion() == version - 1 && !job.hasFailure());
+        assertThat(fixture.getProposal(id).state()).isEqualTo(Proposal.State.APPLIED);
+    }
+
+    @Test
     void repeatsOfEachWriteHaveNoFurtherEffect() {
         CatalogRequest change = editOptions(createUpsert("horn"), options -> options.setIdempotencyKey("key"));
         long id = fixture.propose(change, null);
