@@ -42,22 +42,33 @@ public final class Benchmark {
      * Runs a plan of one host. The nodes' files and the histories stay in {@code keptDirectory}, if there is one.
      *
      * @param nextRelease what an {@link UpgradeDriver} installs during the run, or null
+     * @param checksDecisions whether to run a {@link FeedAudit}
      */
     public Report runAlone(
-            RunPlan plan, ClusterSpec spec, @Nullable Path keptDirectory, @Nullable Installation nextRelease)
+            RunPlan plan,
+            ClusterSpec spec,
+            @Nullable Path keptDirectory,
+            @Nullable Installation nextRelease,
+            boolean checksDecisions)
             throws IOException, InterruptedException {
         Path root = keptDirectory != null ? keptDirectory : Files.createTempDirectory("shunt-bench-");
         try (Watchdog watchdog = new Watchdog(findCgroup(plan), keptDirectory == null ? root : null)) {
             ClusterDirectory directory = ClusterDirectory.create(root, spec);
             var files = new RunFiles(Files.createDirectories(root.resolve("results")));
+            List<String> feedViolations = List.of();
             try (HostRun run = createHostRun(plan, 0, directory, watchdog)) {
                 if (nextRelease != null) {
                     run.prepareUpgrades(nextRelease);
                 }
-                run.run(run.startAlone(), files);
+                Instant startTime = run.startAlone();
+                run.run(startTime, files);
+                if (checksDecisions) {
+                    feedViolations =
+                            FeedAudit.findViolations(plan.parseWorkload(), startTime, directory, files, progress);
+                }
             }
             progress.accept("checking the histories");
-            return merge(List.of(files.directory()));
+            return new RunResults(List.of(files.directory())).createReport(feedViolations);
         }
     }
 
@@ -126,7 +137,7 @@ public final class Benchmark {
 
     /** Combines the output directories of a run's hosts into its report. */
     public static Report merge(List<Path> outputDirectories) throws IOException {
-        return new RunResults(outputDirectories).createReport();
+        return new RunResults(outputDirectories).createReport(List.of());
     }
 
     private HostRun createHostRun(RunPlan plan, int hostIndex, ClusterDirectory directory, Watchdog watchdog)

@@ -76,7 +76,7 @@ final class RunResults {
     }
 
     /** Returns the complete report. It checks the histories unless their only load host already has. */
-    Report createReport() throws IOException {
+    Report createReport(List<String> feedViolations) throws IOException {
         Measurements measurements = resultByHost.values().stream()
                 .map(HostResult::measurements)
                 .reduce(Measurements::merge)
@@ -90,7 +90,9 @@ final class RunResults {
                 .mapToObj(index ->
                         "host " + index + " left no result, so CPU time, counters and the work ratio lack its nodes")
                 .toList();
-        return measurements.merge(Measurements.ofWarnings(warnings)).completeReport(plan.parseWorkload(), checked);
+        return measurements
+                .merge(Measurements.ofWarnings(warnings))
+                .completeReport(plan.parseWorkload(), checked, feedViolations);
     }
 
     /** Checks the histories without the other hosts' results, against the faults that the seed alone determines. */

@@ -109,10 +109,14 @@ public final class DecisionChecker {
 
     private static boolean isExcused(
             Delivery delivery, DecisionHistory.Gap gap, Map<String, List<Instant>> lossTimesByCoordinator) {
-        return (gap.from() == null || !gap.from().isAfter(delivery.receivedAt()))
-                && (gap.to() == null || !gap.to().isBefore(delivery.sentAt()))
+        return overlaps(gap, delivery.sentAt(), delivery.receivedAt())
                 && lossTimesByCoordinator.getOrDefault(gap.coordinator(), List.of()).stream()
                         .anyMatch(time -> !time.isBefore(delivery.sentAt()));
+    }
+
+    static boolean overlaps(DecisionHistory.Gap gap, Instant from, Instant to) {
+        return (gap.from() == null || !gap.from().isAfter(to))
+                && (gap.to() == null || !gap.to().isBefore(from));
     }
 
     private void addViolation(String message) {

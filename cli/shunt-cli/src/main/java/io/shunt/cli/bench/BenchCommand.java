@@ -53,6 +53,11 @@ public final class BenchCommand implements Callable<Integer> {
                     "The next release's archive or checkout. The nodes are upgraded, rolled back and upgraded again.")
     private @Nullable Path nextReleaseDirectory;
 
+    @Option(
+            names = "--check-decisions",
+            description = "After the run, compares every delivered verdict with the decision feed.")
+    private boolean checksDecisions;
+
     public BenchCommand() {
         this(Stack.SHUNT);
     }
@@ -74,7 +79,8 @@ public final class BenchCommand implements Callable<Integer> {
                 workloadOptions,
                 machineOptions.createBenchmark(stack, commandLine.getErr()),
                 keptDirectory,
-                nextReleaseDirectory == null ? null : new Installation(nextReleaseDirectory));
+                nextReleaseDirectory == null ? null : new Installation(nextReleaseDirectory),
+                checksDecisions);
         Json.write(reportFile, report);
         int exitCode = ReportOutput.printSummary(report, commandLine);
         if (nextReleaseDirectory != null) {

@@ -141,7 +141,8 @@ public final class CapacityCommand implements Callable<Integer> {
                         options,
                         machineOptions.createBenchmark(Stack.SHUNT, new PrintWriter(Writer.nullWriter())),
                         /* keptDirectory= */ null,
-                        /* nextRelease= */ null));
+                        /* nextRelease= */ null,
+                        /* checksDecisions= */ false));
             }
         }
         scenarios.parallelStream()

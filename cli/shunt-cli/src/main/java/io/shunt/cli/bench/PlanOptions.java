@@ -36,14 +36,19 @@ final class PlanOptions {
             WorkloadOptions options,
             Benchmark benchmark,
             @Nullable Path keptDirectory,
-            @Nullable Installation nextRelease)
+            @Nullable Installation nextRelease,
+            boolean checksDecisions)
             throws IOException, InterruptedException {
         Workload workload = options.parseWorkload();
         List<String> nodeIds =
                 workload.cluster().getNodes().stream().map(Node::id).toList();
         RunPlan plan = createPlan(workload, options, List.of(new RunPlan.Host("localhost", nodeIds, true)), 0);
         return benchmark.runAlone(
-                stack.adaptPlan(plan), options.createClusterSpec(workload), keptDirectory, nextRelease);
+                stack.adaptPlan(plan),
+                options.createClusterSpec(workload),
+                keptDirectory,
+                nextRelease,
+                checksDecisions);
     }
 
     RunPlan createPlan(Workload workload, WorkloadOptions options, List<RunPlan.Host> hosts, long clockUncertaintyMs) {

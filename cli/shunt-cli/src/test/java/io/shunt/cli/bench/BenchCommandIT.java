@@ -29,9 +29,11 @@ class BenchCommandIT {
     void findsNoViolationUnderEveryKindOfFault() throws IOException {
         Path reportFile = directory.resolve("report.json");
 
-        CommandResult result = runCommand("bench", "--workload", WORKLOAD, "--report", reportFile.toString());
+        CommandResult result =
+                runCommand("bench", "--workload", WORKLOAD, "--report", reportFile.toString(), "--check-decisions");
 
         assertThat(result.exitCode()).as(result.errors()).isZero();
+        assertThat(result.errors()).containsPattern("compared [1-9]\\d+ verdicts with the decision feed");
         Report report = Json.read(reportFile, Report.class);
         assertThat(report.violations()).isEmpty();
         assertThat(report.warnings()).allMatch(warning -> warning.startsWith("send_lag_ms"));

@@ -4,6 +4,7 @@ import io.shunt.node.fault.SlowRequest;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,11 @@ public record Measurements(
 
     /** Adds these measurements to a report from {@link ReportBuilder#build}. */
     public Report completeReport(Workload workload, Report report) {
+        return completeReport(workload, report, List.of());
+    }
+
+    /** Also adds {@code otherViolations}, which no history shows. */
+    public Report completeReport(Workload workload, Report report, List<String> otherViolations) {
         Map<String, Double> counters = getCounterIncreases(0, report.durationS());
         double cpuSeconds = cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -116,7 +122,8 @@ public record Measurements(
         StandInWork work = StandInWork.fromCounters(counters);
         // A host's warning can mean that counters are missing.
         List<String> costViolations = work.findViolations(report);
-        List<String> violations = warnings.isEmpty() ? costViolations : List.of();
+        List<String> violations = new ArrayList<>(otherViolations);
+        violations.addAll(warnings.isEmpty() ? costViolations : List.of());
         return new Report(
                 report.formatVersion(),
                 report.workload(),
