@@ -63,3 +63,6 @@ Later changes cost almost none, so cold code was suspected, and the warm-up now 
 ## Third runs
 
 The second runs were slower even in quiet seconds. Were the machines the cause, or the code? Only both commits on the same machines can tell.
+
+**That is still open.** On the next draw, two machines had not warmed up their nodes 180 s after the launch, and 20 lost over 0.6 core each to the hypervisor before any load. A comparison would have been void again, so none ran.
+Whether the larger AOT cache has lengthened the start on such machines is not known either.
