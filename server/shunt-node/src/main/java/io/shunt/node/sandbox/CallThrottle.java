@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import java.util.concurrent.Semaphore;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * In a scorer process, keeps calls that spin from taking the CPU time of the others. Of the long calls that a query waits
  * for, those with the least CPU time run, one for each processor. A call that only blocks is never suspended.
+ * It samples the calls only while the worker has found one overdue, so a healthy process has no timer.
  */
 final class CallThrottle {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -25,6 +27,9 @@ final class CallThrottle {
     private final ThreadThrottle throttle = new ThreadThrottle();
     private final Map<Integer, Entry> entryBySlot = new ConcurrentHashMap<>();
 
+    /** Has a permit if a batch has become overdue since the last sample. No thread that can be suspended uses it. */
+    private final Semaphore wakeUps = new Semaphore(0);
+
     /** One batch. Its calls before the running one take far less than {@link #LONG_CALL_CPU_NANOS}. */
     final class Entry {
         private final ThreadThrottle.Lease lease = throttle.new Lease();
@@ -33,6 +38,8 @@ final class CallThrottle {
 
         /** Whether no query waits for the running call. */
         private volatile boolean isAbandoned;
+
+        private volatile boolean isOverdue;
 
         /** The batch's thread calls it with its CPU time. */
         void open(long cpuNanos) {
@@ -63,10 +70,13 @@ final class CallThrottle {
         requireNonNull(entryBySlot.remove(slotIndex)).lease.close();
     }
 
+    /** Either value also marks the batch as overdue. */
     void setAbandoned(int slotIndex, boolean isAbandoned) {
         Entry entry = entryBySlot.get(slotIndex);
         if (entry != null) {
             entry.isAbandoned = isAbandoned;
+            entry.isOverdue = true;
+            wakeUps.release();
         }
     }
 
@@ -74,18 +84,27 @@ final class CallThrottle {
     void throttleCalls() throws InterruptedException {
         int processorCount = Runtime.getRuntime().availableProcessors();
         while (true) {
-            Thread.sleep(INTERVAL_MILLIS);
-            List<Sample> samples = entryBySlot.values().stream()
-                    .map(entry -> new Sample(entry, entry.getRunnableCpuNanos()))
-                    .sorted(Comparator.comparingLong(Sample::cpuNanos))
-                    .toList();
-            int awaitedCallCount = 0;
-            for (Sample sample : samples) {
-                sample.entry()
-                        .lease
-                        .setThrottled(sample.cpuNanos() >= LONG_CALL_CPU_NANOS
-                                && (sample.entry().isAbandoned || ++awaitedCallCount > processorCount));
+            wakeUps.acquire();
+            wakeUps.drainPermits();
+            while (entryBySlot.values().stream().anyMatch(entry -> entry.isOverdue)) {
+                throttleLongCalls(processorCount);
+                Thread.sleep(INTERVAL_MILLIS);
             }
+        }
+    }
+
+    private void throttleLongCalls(int processorCount) {
+        List<Sample> samples = entryBySlot.values().stream()
+                .filter(entry -> entry.isOverdue)
+                .map(entry -> new Sample(entry, entry.getRunnableCpuNanos()))
+                .sorted(Comparator.comparingLong(Sample::cpuNanos))
+                .toList();
+        int awaitedCallCount = 0;
+        for (Sample sample : samples) {
+            sample.entry()
+                    .lease
+                    .setThrottled(sample.cpuNanos() >= LONG_CALL_CPU_NANOS
+                            && (sample.entry().isAbandoned || ++awaitedCallCount > processorCount));
         }
     }
 }

@@ -65,6 +65,7 @@ final class ScorerProcess {
         private final ResultListener listener;
         private volatile boolean isAbandoned;
         private long abandonedSinceNanos;
+        private boolean isTruncated;
 
         private PendingBatch(int slotIndex, ResultListener listener) {
             this.slotIndex = slotIndex;
@@ -79,9 +80,15 @@ final class ScorerProcess {
         /** Makes the running call the last one, and returns its first row. Returns nothing if the batch has a result. */
         OptionalInt truncateBatch() {
             synchronized (ScorerProcess.this) {
-                return equals(batchBySlot.get(slotIndex))
-                        ? OptionalInt.of(Math.max(0, progress.truncateBatch(slotIndex)))
-                        : OptionalInt.empty();
+                if (!equals(batchBySlot.get(slotIndex))) {
+                    return OptionalInt.empty();
+                }
+                if (!isTruncated && !isAbandoned) {
+                    // The process throttles only the batches that it is told of.
+                    outbox.add(new Message(BatchRequest.RESUME, slotIndex, null));
+                }
+                isTruncated = true;
+                return OptionalInt.of(Math.max(0, progress.truncateBatch(slotIndex)));
             }
         }
 

@@ -31,6 +31,9 @@ final class ScorerSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ScorerSupervisor.class);
     private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
+    /** A failure of the shared process wakes the supervisor, so this delays only the notice of an idle process's end. */
+    private static final long SETTLED_POLL_NANOS = SECONDS.toNanos(1);
+
     /** {@link #timeoutNanos} is ten times the duration of the first start, and at least this. */
     private static final long MIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
@@ -180,12 +183,20 @@ final class ScorerSupervisor {
             while (!isClosed) {
                 superviseShared();
                 superviseIsolated();
-                LockSupport.parkNanos(POLL_NANOS);
+                LockSupport.parkNanos(isSettled() ? SETTLED_POLL_NANOS : POLL_NANOS);
             }
         } finally {
             killProcesses();
             termination.complete(true);
         }
+    }
+
+    private boolean isSettled() {
+        return shared.isCurrent()
+                && standby.get() != null
+                && draining == null
+                && isolated.current == null
+                && isolated.starting == null;
     }
 
     private synchronized void killProcesses() {
