@@ -39,7 +39,16 @@ An undeclared pool remains worse than a declared one. A limit that follows the l
 That was tried: `answersOtherQueriesWhileOneQueryHarmsEverySharedProcess` then fails. The protocol tells when each call started, and not which one holds a lock.
 Suspecting only the first call passes on the virtual clock, where racing calls start at the same instant, but on real threads the first to start need not win the lock.
 
-The known issues about many crashing rows follow from the promise that no sound row is blamed: a row must end a process alone, twice, and each costs a start.
-A sound row that runs at a crash could be spared its wait only by a third idle JVM for each scorer.
+## Which known issues can be avoided
+
+These are arguments, not measurements.
+
+- **Many crashing rows: unavoidable.** A row may be listed as failed only after the scorer has failed on it, and a scorer is a black box, so one row's crash says nothing about the next. A native crash ends its process,
+  and a JVM cannot fork. Listing *n* such rows thus takes at least *n* starts, even if one worker's word sufficed. With *p* processes starting at once, each in time *t*, no deadline below *n t / p* can be met.
+  Rows that hang with a lock held need a new process each in the same way. Rows that only spin need no start, but each must run until it is overdue, so their number is bounded by the deadline too. Shunt's constant is not the lowest possible.
+- **Several harmful queries within one start: unavoidable.** A worker cannot know that a query is harmful before it has run one of its rows. With *k* standbys, *k* + 1 such queries end them all. Keeping one process for proven queries fails, because a screen is new.
+  Each further standby only raises *k*, for a copy of the model.
+- **A sound row at a crash: avoidable only with memory.** After a crash, the rows that were running cannot be told apart without running one again, in a process that may die. An idle isolated process would spare the first such row its wait, for a third JVM for each scorer and version.
+- **An undeclared pool: avoidable, and open.** From outside, calls that queue for a pool look like a service that has become slower, and the right responses are opposite. Only lowering the concurrency and watching the throughput tells them apart. Such a controller was not built.
 
 **Test.** `BatchScorerTest`, `BlockingScorerTest`, `ScorerExecutorTest` and `ProcessSandboxTest`.

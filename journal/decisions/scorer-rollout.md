@@ -28,4 +28,21 @@ Its verdicts are not recorded, as a preview's are not, because a consumer of the
 - A status is reused for 500 ms, so `GET /v1/scorers` showed the previous active version just after an activation. A change of the kept versions now discards it.
 - `activate` without a digest chose the only inactive digest in the workers' cluster files. After a publication, that is the old version. It now prefers a published one that has never been active, and ignores the files while the active one is published.
 
+## Measurements
+
+One run of the procedure on real processes, on four cores of a shared machine: four intake nodes and two rule workers, with 200 HTTP screens of two scans a second and a deadline of 150 ms.
+None of 15,777 screens failed, and each had the score of the digest that it reported.
+
+| Step | Duration | Screens' p99 |
+| --- | --- | --- |
+| Before | | 8 ms |
+| Publish a class with a model of 100 MB | 28 s | 30 ms |
+| Sweep 4,090 rows under it | 2 s | 42 ms |
+| Activate it, and the next 5 s | | 43 ms |
+| Publish a version that halts on every row | 8 s | 42 ms |
+| Sweep under that, until its deadline | 9 s | 97 ms |
+| Roll back, and remove | | 9 ms |
+
+Where the 28 s went was not measured. One chunk of 256 KiB is in flight at a time, so a round trip of 50 ms would limit an upload to 5 MB/s. No rollout was run on more than six workers.
+
 **Test.** `ScorerChangesTest`, `ScorerPackagesTest`, `ScorerDistributionTest`, `InactiveScorerSweepTest` and `ScorerRolloutIT`.

@@ -128,6 +128,11 @@ class ConsoleIT {
         browser.click("#queries tbody tr", "screen");
         browser.waitForText("#timeline", "initial");
         browser.waitForText("#timeline .attempt", "rule-0");
+        browser.waitForText("#timeline .facts", "RuleJoin(version=");
+        assertThat(browser.getText("#timeline"))
+                .containsIgnoringCase("validity range")
+                .contains("pool of scoring before the join", "join_pool (", "intake_pool (", "join_utilization = ")
+                .doesNotContain("undefined", "NaN");
         browser.saveScreenshot("console-overview");
     }
 
