@@ -71,6 +71,18 @@ which is 89.8%, 93.3% and 96.1%. Up to 3% of the misses were timeouts, and the r
 | `hot-spots`, first 20 s | 75.3, 76.0 | 312, 294 |
 | `peak-cell` with reuse, first 12 s | 33.0, 32.2 | 56.6, 60.0 |
 
+**`real-scorers` on 32 idle cores,** with `cgroup` limits, a warm-up of 20 s, and its three timed faults moved into a run of 30 s. Seeds 71 to 73 alternated with 0.3.0, whose first run was void with 158 s stolen.
+Neither missed a query without a poison row. The sweep p50 was 117 to 122 ms against 93 and 94, and a scan took 3,301 to 3,350 µs against 3,064 and 3,103, with 7% more rows checked. The cause of the longer sweeps is not established.
+
+**Both scorers in child processes under CPU limits miss the standard rates.** One such run had 20 intake nodes, 30 join workers, 1,000 scans/s and 10 sweeps a second. It missed nothing while 0.1% needed the second scorer,
+and then 901 screens and 118 sweeps in 15 s. The simulator, which has no child processes, missed 0.08% of all screens. Eight workers on four cores, without faults, missed 1.5% and 1.3%.
+In their traces, a task of 0.2 ms took 50 to 165 ms on an intake node of 0.25 cores. A batch passes five threads, and each probably waits for the next period of the quota. Fewer hand-offs were not tried.
+
+| Change | Result |
+| --- | --- |
+| "Stop the timers of idle scorer processes" | The throttle threads, which took 153 ms of CPU time a second, left the list of the eight busiest. The one run after it had more stolen time and a newer engine, and missed 3.0% |
+| "Keep costly urgent rows off busy intake nodes": count an intake node's queue in a row's urgency, and never split a cheap scorer from a costly one | Simulated at 1,300 scans/s, screens missed 0.22% against 0.25%, and sweeps 7.3% against 6.8%. The only real run missed 7.8%, and those of its parent did not finish. Removed by "Remove the queueing term for intake nodes" |
+
 ## What remains
 
 - Random-fault seeds 5004075 and 8029 each missed a lookback sweep after their faults on one intermediate commit, waiting for a lone intake node, and passed on later ones without a fix. The cause is not established.

@@ -231,13 +231,8 @@ public final class CostModel implements ScorerCosts {
      */
     public boolean isTooUrgentForIntake(double rowCpuNanos, long slackNanos) {
         var work = new Work(rowCpuNanos, 0);
-        double intakeNanos = intakePool.getRoundTripNanos() + config.tickNanos + predictResponseNanos(intakePool, work);
-        return intakeNanos > MAX_INTAKE_SLACK_SHARE * slackNanos && intakeNanos > predictResponseNanos(joinPool, work);
-    }
-
-    /** Predicts the time for {@code work} and for the equal work that precedes it on a worker, as in an M/M/1 queue. */
-    private double predictResponseNanos(NodePool pool, Work work) {
-        return pool.predictRunNanos(work) / (1 - Math.min(config.maxPricedUtilization, pool.getUtilization()));
+        double intakeNanos = intakePool.getRoundTripNanos() + config.tickNanos + intakePool.predictRunNanos(work);
+        return intakeNanos > MAX_INTAKE_SLACK_SHARE * slackNanos && intakeNanos > joinPool.predictRunNanos(work);
     }
 
     /** Returns whether a full batch for {@code batchScorers} takes more CPU time than its exchange, or needs every worker's concurrency. */

@@ -18,9 +18,6 @@ final class ShapeEstimator {
     /** Bounds the cost of scoring at a replica when nearly every row is in the cache. */
     private static final double MIN_MISS_SHARE = 1e-3;
 
-    /** A checkpoint that splits off less of a row's scoring saves too little at a move to pay for its exchange. */
-    private static final double MIN_CHECKPOINT_SHARE = 0.2;
-
     private final CostModel model;
     private final Snapshot snapshot;
     private final QueryStatistics query;
@@ -96,11 +93,7 @@ final class ShapeEstimator {
         for (int scorerIndex : scorers.indexes()) {
             ScorerSet extended = fused.plus(ScorerSet.of(scorerIndex));
             double runNanos = model.getPool(site).predictRunNanos(new Work(model.sumMeanScoreNanos(extended), 0));
-            double fusedNanos = model.sumMeanScoreNanos(fused);
-            double addedNanos = model.sumMeanScoreNanos(ScorerSet.of(scorerIndex));
-            if (!fused.isEmpty()
-                    && runNanos > query.getMaxBatchNanos()
-                    && Math.min(fusedNanos, addedNanos) >= MIN_CHECKPOINT_SHARE * (fusedNanos + addedNanos)) {
+            if (!fused.isEmpty() && runNanos > query.getMaxBatchNanos()) {
                 fragments.add(new PlannedFragment(fused, false, site, rowShare));
                 extended = ScorerSet.of(scorerIndex);
             }

@@ -200,29 +200,6 @@ class OptimizerTest {
         assertThat(optimize(atReplica).shape().filterSite()).isEqualTo(Site.COORDINATOR);
     }
 
-    @ParameterizedTest
-    @CsvSource({"200000, 1", "15000000, 2"})
-    void splitsALongFragmentOnlyIfBothPartsAreCostly(long riskNanos, int expectedFragmentCount) {
-        addImageScorer(20_000_000, 1);
-        for (int sample = 0; sample < 20_000; sample++) {
-            model.getScorer(0).getCosts().record(0, riskNanos);
-        }
-        fillPool(model.getIntakePool(), 4, 1, 0.95);
-
-        PhysicalPlan physicalPlan = new Optimizer(model, (onDemandScorers, _) -> onDemandScorers).optimize(plan, query, null, 0);
-
-        assertThat(physicalPlan.describeFragments()).hasSize(expectedFragmentCount);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"5000000, 0.2, false", "5000000, 0.8, true", "200000, 0.8, false"})
-    void aCostlyUrgentRowAvoidsBusyIntakeNodes(long rowCpuNanos, double intakeUtilization, boolean expected) {
-        fillPool(model.getIntakePool(), 4, 0.25, intakeUtilization);
-        fillPool(model.getJoinPool(), 4, 0.5, 0.8);
-
-        assertThat(model.isTooUrgentForIntake(rowCpuNanos, 150 * MILLISECOND)).isEqualTo(expected);
-    }
-
     private void addImageScorer(long cpuNanos, double neededShare) {
         plan = Planner.planScreen(ON_DEMAND_SNAPSHOT);
         for (int sample = 0; sample < 1_000; sample++) {
