@@ -67,6 +67,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Recall](decisions/recall.md)
 - [Recall jobs](decisions/recall-jobs.md)
 - [Rolling restart](decisions/rolling-restart.md)
+- [Testing and measuring two releases](decisions/two-release-tests.md)
 - [The roofline of `larkspur`](decisions/roofline.md)
 - [Distributing and activating rule versions](decisions/rule-distribution.md)
 - [Bans that wait](decisions/staged-changes.md)
