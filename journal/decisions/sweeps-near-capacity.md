@@ -48,3 +48,31 @@ are busier than those. The seed passed, and failed again on a later commit. Scor
 
 The trace then showed the join worker idle for 113 of the sweep's 2,000 ms. A duplicate that must wait for an intake node was first in the scoring queue, and ended each dispatch. The rows behind it may now pass,
 and that sweep ends 74 ms before its deadline.
+
+## Result
+
+`peak-cell` as written, with reuse off and a warm-up of 2 to 5 s, in the simulator. No screen missed. The full cell has no valid run on real processes: in the one attempt the hypervisor took 132 CPU seconds.
+
+| Scans/s | Seeds | Sweeps missed | By an ideal queue |
+| --- | --- | --- | --- |
+| 6,600, before | 21 to 23, which were studied | 49, 7, 119 of 29,843 | 0 |
+| 6,600, before the smaller margin | 21 to 25 | 9, 2, 55, 18, 0 of 50,099 | 0 |
+| 6,600 | 401 to 403 | 0, 2, 0 of 30,093 | 0 |
+| 7,200, with 12,000 rules | 401 to 403 | 299 of 30,088 | 0 |
+| 7,600, with 12,000 rules | 401, 402 | 815 of 19,988 | 75 |
+
+So the cell's own limit is between 7,200 and 7,600, and the engine takes 5 to 6% of the workers. The remaining misses at 6,600 are refusals while several workers are slow, paused or dead at once. The target holds for some seeds only.
+
+Scaled to five shared cores, with real processes, reuse off, 30 s and one run each:
+
+| | Release 0.3.0: screens, sweeps missed; CPU | Now |
+| --- | --- | --- |
+| `hot-spots` | 2 of 10,659, 8 of 736; 79 s | 0, 0; 79 s |
+| `version-skew` | 0 of 11,218, 23 of 877; 66 s | 0, 24; 74 s |
+| `fanout-tail` | 0 of 4,398, 0 of 2,140; 56 s | 0, 0; 62 s |
+
+## Untried
+
+- All shards shedding the same sweep. Each now chooses its own largest part.
+- A worker that tells its coordinators when it has installed a version. They now learn that from a probe, up to 250 ms later.
+- Starting a sweep's reads without waiting for the next write. A batch delay of 10 ms took 11 ms off the median.
