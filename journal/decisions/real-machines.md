@@ -228,3 +228,35 @@ All four machines lost power at once, twice in each run, and resumed on their di
 | 75 s | 20 and 50 | 4,577; 1,981,438 | 1,636,123, the whole run | 0 |
 
 The second run replaced the first because of that incomplete audit. In it, queries were answered again about 11 s after each loss.
+
+## The figures that 0.3.0 published
+
+Each run used eight-core AMD EPYC virtual machines with TLS, `cgroup` limits and their real round trip of about 3 ms: 9 machines, 18 for `fanout-tail`
+and 80 for `larkspur`. Machines differ in speed, and near capacity that changes the misses of one seed tenfold. See [benchmarking](../../docs/benchmarking.md).
+
+```sh
+bin/shunt bench prepare --workload workloads/NAME.json --seed 9201 --cpu-limits cgroup --set cluster.rtt_ms=null --dir run --hosts ...
+```
+
+Rows with three runs pool seeds 9201 to 9203, with the worst run in parentheses. Sweep samples are under the 30,000 queries that show a rate of 0.01%.
+Figures are from commit 59328c4, or with a † from commit 2774865. Both precede release 0.2.0, and its [later fixes cost some CPU](correctness-costs.md). In several `rack-stampede` runs the checker could require under a quarter of the swept rows.
+
+| Workload | Runs | Target | `belt` missed | Sweeps missed | Other figures |
+| --- | --- | --- | --- | --- | --- |
+| `fanout-tail`, 120 s † | 1 | Standard; sweep p99 70 ms; work ratio 1.05 | 0 of 179,814 | 0 of 8,384 | **110 ms; 1.056** |
+| `rack-stampede`, 320 clients | 3 | Standard; work ratio 1.10 | **0.0035%** (0.0054%) | **0.79%** (1.5%) | 1.07 at most |
+| `hot-spots` † | 1 | | 2 of 308,905 | 0.44% | |
+| `version-skew` † | 1 | Standard | 0 of 225,055 | **0.19%** | The slowest rule change took 3.4 s |
+| `overload`, in its burst | 3 | `belt` 0.01%; 92% of the join capacity | **0.020%** (0.030%) | 73%, mostly refused | **83%** (80%); no miss in `recovered` |
+| `real-scorers` † | 3 | Standard, without a poison row | 0 of 900,338 | **0.42%** (1.2%) | |
+| `rack-stampede` over plain HTTP † | 1 | 0.01% and 0.05% | **1.1%** | **69%** | The load generator lagged. Prefer the Java client or a gateway |
+| `larkspur`, 40,000 scans/s † | 1 | `belt` p99 40 ms; sweep p50 90 ms; 800 µs of engine CPU for each scan | 0 of 1,401,392 | 0 of 7,026 | **72 ms; 132 ms; 1,730 µs** |
+| `larkspur`, 60,000 scans/s † | 1 | Standard | 4 of 2,100,808 | **1.3%** | |
+
+- `larkspur` ran all 805 nodes and 400 clients for 70 s, with its slow rack, paused rack and crashes moved into that span, after a warm-up that is not counted.
+- **A cold fleet fails queries in its first seconds of full load.** One run of 805 nodes on commit d5795cc failed 923 of 603,541, none after 5 s; its answers were not checked.
+  Three runs on commit 72a8a0c failed 52 to 1,303 in their first second. Raise the load over some seconds after a restart of all nodes.
+- **Sweeps are limited by worker CPU.** Packets and rows take about a tenth of a join worker's time, and most of an intake node's.
+  Most missed sweeps are refused because the queue cannot finish them in time.
+- **A recall** of 50.5 million rows on three two-core intake nodes took 27 to 30 s on one busy machine, and no screen missed. That is
+  0.6 to 0.7 million rows for each CPU second, against a target of 1 million. [The journal](recall.md) has its method.
