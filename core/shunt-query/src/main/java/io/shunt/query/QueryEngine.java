@@ -73,6 +73,9 @@ public final class QueryEngine implements Component {
     /** A pin that has been outstanding this long, beyond the round trips, counts as a full load. */
     private static final double FULL_LOAD_PIN_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
+    /** Below it, the price of the intake nodes is too low to keep scoring on overloaded join workers. */
+    private static final double BUSY_INTAKE_UTILIZATION = 0.5;
+
     private final NodeContext context;
     private final EventLoop loop;
     private final SchedulerConfig config;
@@ -382,6 +385,11 @@ public final class QueryEngine implements Component {
             lanes.forEach(lane -> lane.scaleCapacity(rowNanos / model.predictBottleneckRowNanos()));
         }
         lanes.forEach(lane -> lane.review(nowNanos));
+        if (model.getIntakePool().getUtilization() > BUSY_INTAKE_UTILIZATION
+                && lanes.getFirst().predictBacklogNanos() > config.maxBatchNanos) {
+            // Plans avoid intake nodes that have reported being busy, so no task would renew that report.
+            model.getIntakePool().getNodes().forEach(node -> health.refresh(node, nowNanos));
+        }
     }
 
     /** Returns what this coordinator tells its callers about itself. It is recomputed once in a tick. */
