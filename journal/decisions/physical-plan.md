@@ -71,6 +71,9 @@ which is 89.8%, 93.3% and 96.1%. Up to 3% of the misses were timeouts, and the r
 | `hot-spots`, first 20 s | 75.3, 76.0 | 312, 294 |
 | `peak-cell` with reuse, first 12 s | 33.0, 32.2 | 56.6, 60.0 |
 
+**Both again on the engine of 0.5.0,** one run of 10 s each. With the empty scorer, the workers used 5.4 µs for each of 486,000 rows, and 4.4 µs without the child process.
+Three workers of one core, with a capacity of 6,400 scans/s for the waiting scorer, missed none of 6,236 screens at 5,000 scans/s. At 12,800 they answered 6,155 scans/s, and refused the rest.
+
 **`real-scorers` on 32 idle cores,** with `cgroup` limits, a warm-up of 20 s, and its three timed faults moved into a run of 30 s. Seeds 71 to 73 alternated with 0.3.0, whose first run was void with 158 s stolen.
 Neither missed a query without a poison row. The sweep p50 was 117 to 122 ms against 93 and 94, and a scan took 3,301 to 3,350 µs against 3,064 and 3,103, with 7% more rows checked. The cause of the longer sweeps is not established.
 
