@@ -182,8 +182,18 @@ public final class NodeAssembly implements Component {
         boolean isFirstLoop = LoopIds.getLoopIndex(context.nodeId()) == 0;
         admin.setDecisionSource(new LocalDecisions(
                 context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
+        // The components lack a pinned topology that conflicts with the witness, and a lookup then times out.
         var history = add(new HistoryService(
-                context, admin, adminExecutor, writer, feedClock, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+                context,
+                admin,
+                adminExecutor,
+                writer,
+                feedClock,
+                onPinned -> catalog.requestPin(pin -> {
+                    if (topology.getEpoch() >= pin.topology().getEpoch()) {
+                        onPinned.run();
+                    }
+                })));
         Coordinator coordinator = add(new Coordinator(
                 context,
                 policy,

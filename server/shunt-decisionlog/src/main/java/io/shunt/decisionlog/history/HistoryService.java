@@ -129,7 +129,14 @@ public final class HistoryService implements Component, AdminHandler {
                             reports -> countMatches(
                                     request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
-                case RECALL_JOBS -> lookUpRecallJobs(request.getRecallJobs(), deadlineNanos, onResponse, onFailure);
+                case RECALL_JOBS ->
+                    pinTopology(
+                            deadlineNanos,
+                            () -> {
+                                lookupCount--;
+                                lookUpRecallJobs(request.getRecallJobs(), deadlineNanos, onResponse, onFailure);
+                            },
+                            onFailure);
                 default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
             }
         } catch (ShuntException e) {
@@ -208,13 +215,11 @@ public final class HistoryService implements Component, AdminHandler {
         pinner.pinTopology(() -> isPinned.complete(true));
     }
 
-    /** The coordinator has pinned the topology to authorize the request. */
     private void lookUpRecallJobs(
             RecallJobsRequest request,
             long deadlineNanos,
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
-        checkCapacity(jobLookupCount, "reads of recall jobs");
         jobLookupCount++;
         Consumer<Failure> onLookupFailure = failure -> {
             jobLookupCount--;
@@ -225,6 +230,7 @@ public final class HistoryService implements Component, AdminHandler {
             onResponse.accept(AdminResponse.newBuilder().setRecallJobs(response).build());
         };
         try {
+            checkCapacity(jobLookupCount - 1, "reads of recall jobs");
             new RecallJobLookup(topology, reader, deadlineNanos, onLookupResponse, onLookupFailure).start(request);
         } catch (ShuntException e) {
             onLookupFailure.accept(Failures.fromException(e));
