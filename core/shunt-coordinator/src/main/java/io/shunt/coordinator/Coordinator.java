@@ -8,6 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogGateway;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
@@ -224,12 +225,14 @@ public final class Coordinator implements Component {
                 }
                 engine.submit(request);
             }
-            case CATALOG ->
+            case CATALOG -> {
+                checkBackupClient(request);
                 catalog.forward(
                         message.getCatalog(),
                         grant,
                         Math.max(0, remainingNanos),
                         response -> request.respond(Response.newBuilder().setCatalog(response)));
+            }
             case ADMIN -> {
                 if (message.getAdmin().hasDecisions()
                         || message.getAdmin().hasFeed()
@@ -258,6 +261,17 @@ public final class Coordinator implements Component {
     }
 
     /** Decisions hold scans, so a search is authorized like a sweep: by its role, and against a pinned topology. */
+    /** A client of 0.4.0 does not ask for the pages of the proposals and the audit trail. */
+    private void checkBackupClient(ClientRequest request) {
+        if (request.message().getCatalog().hasGetBackupPage()
+                && FeatureGate.V0_5.isOpen(engine.getTopology().getState())
+                && !FeatureGate.V0_5.isOpen(request.key().client())) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "a backup by this client would lack the proposals and the audit trail; use the command line of 0.5.0 or later");
+        }
+    }
+
     private void searchDecisions(ClientRequest request, TokenGrant grant) {
         requireController(grant);
         callAdminAfterPin(request, grant);

@@ -132,6 +132,11 @@ class UpgradeIT {
             TestCluster.waitUntilAsserted(
                     () -> assertThat(requireSuccess(runPrevious("status"))).contains("shunt cluster finalize-upgrade"));
 
+            requireSuccess(runPrevious(
+                    "catalog",
+                    "backup",
+                    scratchDirectory.resolve("early-backup").toString()));
+
             restartAllNodes(() -> runPrevious("cluster", "upgrade", "--pause=0"));
             traffic.awaitRound();
 
@@ -229,8 +234,11 @@ class UpgradeIT {
                 .contains("10 ready")
                 .doesNotContain("finalize-upgrade"));
         assertThat(requireSuccess(runPrevious("rules", "export"))).contains(MATCHER_RULE.id());
-        requireSuccess(runPrevious(
-                "catalog", "backup", scratchDirectory.resolve("backup").toString()));
+        Path backupFile = scratchDirectory.resolve("backup");
+        assertThat(runPrevious("catalog", "backup", backupFile.toString()).errors())
+                .contains("command line of 0.5.0");
+        assertThat(backupFile).doesNotExist();
+        requireSuccess(runCurrent("catalog", "backup", backupFile.toString()));
         TestCluster.waitUntilAsserted(() -> {
             CommandResult feed = runPrevious("decisions", "follow", "--until-now");
             assertThat(feed.errors()).doesNotContain("gap");

@@ -129,14 +129,7 @@ public final class HistoryService implements Component, AdminHandler {
                             reports -> countMatches(
                                     request.getStatistics(), reports, deadlineNanos, onResponse, onFailure));
                 case FEED -> readFeed(request.getFeed(), deadlineNanos, onResponse, onFailure);
-                case RECALL_JOBS ->
-                    pinTopology(
-                            deadlineNanos,
-                            () -> {
-                                lookupCount--;
-                                lookUpRecallJobs(request.getRecallJobs(), deadlineNanos, onResponse, onFailure);
-                            },
-                            onFailure);
+                case RECALL_JOBS -> lookUpRecallJobs(request.getRecallJobs(), deadlineNanos, onResponse, onFailure);
                 default -> admin.handle(request, grant, timeoutNanos, onResponse, onFailure);
             }
         } catch (ShuntException e) {
@@ -170,7 +163,13 @@ public final class HistoryService implements Component, AdminHandler {
                 AdminRequest.newBuilder().setDecisions(search).build(),
                 grant,
                 timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
-                reports -> pinTopology(deadlineNanos, () -> readGroups.accept(reports.getDecisions()), onFailure),
+                reports -> {
+                    lookupCount++;
+                    pinTopology(deadlineNanos, () -> readGroups.accept(reports.getDecisions()), failure -> {
+                        lookupCount--;
+                        onFailure.accept(failure);
+                    });
+                },
                 onFailure);
     }
 
@@ -198,13 +197,11 @@ public final class HistoryService implements Component, AdminHandler {
     }
 
     private void pinTopology(long deadlineNanos, Runnable onPinned, Consumer<Failure> onFailure) {
-        lookupCount++;
         var isPinned = new CompletableFuture<Boolean>();
         Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> isPinned.complete(false));
         var _ = isPinned.thenAccept(hasPin -> {
             timer.cancel();
             if (!hasPin) {
-                lookupCount--;
                 onFailure.accept(Failures.create(
                         ErrorCode.CATALOG_UNAVAILABLE,
                         "cause=pin: no majority of the catalog replicas answered in time"));
@@ -220,6 +217,7 @@ public final class HistoryService implements Component, AdminHandler {
             long deadlineNanos,
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
+        checkCapacity(jobLookupCount, "reads of recall jobs");
         jobLookupCount++;
         Consumer<Failure> onLookupFailure = failure -> {
             jobLookupCount--;
@@ -229,12 +227,14 @@ public final class HistoryService implements Component, AdminHandler {
             jobLookupCount--;
             onResponse.accept(AdminResponse.newBuilder().setRecallJobs(response).build());
         };
-        try {
-            checkCapacity(jobLookupCount - 1, "reads of recall jobs");
-            new RecallJobLookup(topology, reader, deadlineNanos, onLookupResponse, onLookupFailure).start(request);
-        } catch (ShuntException e) {
-            onLookupFailure.accept(Failures.fromException(e));
-        }
+        Runnable onPinned = () -> {
+            try {
+                new RecallJobLookup(topology, reader, deadlineNanos, onLookupResponse, onLookupFailure).start(request);
+            } catch (ShuntException e) {
+                onLookupFailure.accept(Failures.fromException(e));
+            }
+        };
+        pinTopology(deadlineNanos, onPinned, onLookupFailure);
     }
 
     private void readFeed(

@@ -25,7 +25,8 @@ final class ScorerCommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData",
-                "-Xms16m",
+                // The JVM does not start unless the objects of the AOT cache fit into the initial old generation.
+                "-Xms64m",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:ErrorFile=" + crashReportFile));
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
