@@ -260,7 +260,6 @@ public final class Coordinator implements Component {
         }
     }
 
-    /** Decisions hold scans, so a search is authorized like a sweep: by its role, and against a pinned topology. */
     /** A client of 0.4.0 does not ask for the pages of the proposals and the audit trail. */
     private void checkBackupClient(ClientRequest request) {
         if (request.message().getCatalog().hasGetBackupPage()
@@ -272,6 +271,7 @@ public final class Coordinator implements Component {
         }
     }
 
+    /** Decisions hold scans, so a search is authorized like a sweep: by its role, and against a pinned topology. */
     private void searchDecisions(ClientRequest request, TokenGrant grant) {
         requireController(grant);
         callAdminAfterPin(request, grant);
