@@ -85,10 +85,10 @@ class TraceExportIT {
         String callerSpanId = "b7ad6b7169203331";
         ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1")
                 .setHeader("traceparent", "00-" + traceId + "-" + callerSpanId + "-01");
-        String queryId = api.post("/v1/" + type, type.equals("sweep") ? createSweep() : createScreen(1))
-                .assertSuccess()
-                .get("query_id")
-                .asString();
+        JsonNode result = type.equals("sweep")
+                ? runQueryOn(api, "coordinator-1", type, createSweep())
+                : runQueryOn(api, "coordinator-0", type, createScreen(1));
+        String queryId = result.get("query_id").asString();
         // The other tests skip what is exported late.
         SKIPPED_QUERY_IDS.add(traceId.substring(0, 16));
 
@@ -131,7 +131,10 @@ class TraceExportIT {
 
     /** Repeats the query until {@code coordinatorId} alone has run it. A forwarder can divert or hedge a screen. */
     private static JsonNode runQueryOn(String coordinatorId, String type, String body) throws IOException {
-        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1");
+        return runQueryOn(ApiCaller.create(CLUSTER, "coordinator-1"), coordinatorId, type, body);
+    }
+
+    private static JsonNode runQueryOn(ApiCaller api, String coordinatorId, String type, String body) {
         var result = new AtomicReference<JsonNode>();
         TestCluster.waitUntilAsserted(() -> {
             List<String> earlierRetryCounts = readRetryCounts(api);
