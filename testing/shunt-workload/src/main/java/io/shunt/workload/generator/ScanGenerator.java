@@ -114,11 +114,25 @@ public final class ScanGenerator {
         return rates.getStationIndex((int) (scanId % streamCount));
     }
 
+    public static String formatParcel(long scanId) {
+        return PARCEL_PREFIX + scanId;
+    }
+
+    /** Returns the {@code id} field of a scan, which is its scanner's {@code counter} unless it is a poison row. */
+    public String formatId(long scanId, int counter) {
+        PoisonRow poison = poisonScans.findPoison(scanId);
+        return poison == null ? Integer.toString(counter) : poison.toScanId();
+    }
+
+    public boolean isPoison(long scanId) {
+        return poisonScans.findPoison(scanId) != null;
+    }
+
     /** Returns the id of the scan that has this {@code parcel}, or -1 if there is none. */
     public long findScanId(String parcel) {
         try {
             long scanId = Long.parseLong(parcel, PARCEL_PREFIX.length(), parcel.length(), 10);
-            return parcel.equals(PARCEL_PREFIX + scanId) ? Math.max(scanId, -1) : -1;
+            return parcel.equals(formatParcel(scanId)) ? Math.max(scanId, -1) : -1;
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
             return -1;
         }
@@ -156,16 +170,11 @@ public final class ScanGenerator {
         int shipper = getKey(epoch, keyRanks.drawRank(random));
         int consignee = getKey(epoch, keyRanks.drawRank(random));
         int product = getKey(epoch, keyRanks.drawRank(random));
-        String parcel = PARCEL_PREFIX + scanId;
+        String parcel = formatParcel(scanId);
         String hsCode = Vocabulary.getUnlistedHsCode(product);
         double costFactor = getCostFactor(scanId);
-        String counter = Integer.toString(random.nextInt(SCANNER_COUNTER_MODULUS));
-        PoisonRow poison = poisonScans.findPoison(scanId);
-        Scan.Builder scan = Scan.builder(
-                        stations.get(getStationIndex(scanId)),
-                        poison == null ? counter : poison.toScanId(),
-                        toInstant(timeNanos),
-                        parcel)
+        String id = formatId(scanId, random.nextInt(SCANNER_COUNTER_MODULUS));
+        Scan.Builder scan = Scan.builder(stations.get(getStationIndex(scanId)), id, toInstant(timeNanos), parcel)
                 .scanner("tunnel-" + scanId % streamCount / stations.size())
                 .shipper(Vocabulary.getShipperName(shipper) + " " + Vocabulary.getLegalForm(shipper))
                 .consignee(

@@ -1,12 +1,14 @@
 package io.shunt.workload.history;
 
+import io.shunt.api.Conditions;
 import io.shunt.api.ResultRow;
+import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import io.shunt.api.Scorer;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.ScanCodec;
-import io.shunt.workload.Workload;
+import io.shunt.workload.Workload.SecondScorer;
 import io.shunt.workload.generator.ScanGenerator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +19,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowPredictor {
     private static final int CACHE_BITS = 18;
+    private static final int ENTRY_LONG_COUNT = 4;
 
-    private record Entry(long scanId, ResultRow row) {}
+    /** The fields of a row that are costly to compute. {@code secondScore} is -1 if the row has none. */
+    private record Fields(RowKey key, int counter, short score, short secondScore) {}
 
     private final ScanGenerator generator;
-    /** Entries are immutable, so a data race only causes a second computation. */
-    private final @Nullable Entry[] cache = new Entry[1 << CACHE_BITS];
+    private final @Nullable Scorer secondScorer;
+
+    /**
+     * An entry has both halves of the key, the other fields, and the complement of their exclusive or with the scan id. That
+     * check fails after a data race, which so only causes a second computation. Objects would survive a young collection.
+     */
+    private final long[] cache = new long[ENTRY_LONG_COUNT << CACHE_BITS];
 
     public RowPredictor(ScanGenerator generator) {
         this.generator = generator;
+        this.secondScorer = generator.getScorers().get(SecondScorer.NAME);
     }
 
     ScanGenerator getGenerator() {
@@ -33,33 +43,51 @@ public final class RowPredictor {
     }
 
     ResultRow predictRow(long scanId) {
-        int slot = (int) ((scanId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_BITS));
-        Entry entry = cache[slot];
-        if (entry == null || entry.scanId() != scanId) {
-            Scan scan = generator.createScan(scanId);
-            Map<String, Integer> scores = new HashMap<>();
-            generator.getScorers().forEach((name, scorer) -> scores.put(name, scorer.score(scan)));
-            if (!generator.needsSecondScorer(scanId)) {
-                scores.remove(Workload.SecondScorer.NAME);
-            }
-            entry = new Entry(
-                    scanId,
-                    new ResultRow(
-                            ScanCodec.computeKey(ScanCodec.encode(scan)),
-                            scan.station(),
-                            scan.id(),
-                            scan.parcel(),
-                            Verdict.CLEAR,
-                            List.of(),
-                            Map.copyOf(scores)));
-            cache[slot] = entry;
-        }
-        return entry.row();
+        return predictRow(scanId, Verdict.CLEAR, List.of());
     }
 
     /** Returns the predicted row with another verdict. */
     ResultRow predictRow(long scanId, Verdict verdict, List<String> ruleIds) {
-        ResultRow row = predictRow(scanId);
-        return new ResultRow(row.rowKey(), row.station(), row.id(), row.parcel(), verdict, ruleIds, row.scores());
+        Fields fields = getFields(scanId);
+        return new ResultRow(
+                fields.key(),
+                generator.getStations().get(generator.getStationIndex(scanId)),
+                generator.formatId(scanId, fields.counter()),
+                ScanGenerator.formatParcel(scanId),
+                verdict,
+                ruleIds,
+                fields.secondScore() < 0
+                        ? Map.of(Conditions.DEFAULT_SCORER, (int) fields.score())
+                        : Map.of(Conditions.DEFAULT_SCORER, (int) fields.score(), SecondScorer.NAME, (int)
+                                fields.secondScore()));
+    }
+
+    private Fields getFields(long scanId) {
+        int offset = ENTRY_LONG_COUNT * (int) ((scanId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_BITS));
+        long keyHigh = cache[offset];
+        long keyLow = cache[offset + 1];
+        long packed = cache[offset + 2];
+        if (cache[offset + 3] == ~(scanId ^ keyHigh ^ keyLow ^ packed)) {
+            return new Fields(
+                    new RowKey(keyHigh, keyLow), (int) (packed >>> 32), (short) (packed >>> 16), (short) packed);
+        }
+        Fields fields = computeFields(scanId);
+        packed = (long) fields.counter() << 32
+                | (long) fields.score() << 16
+                | Short.toUnsignedLong(fields.secondScore());
+        cache[offset] = fields.key().high();
+        cache[offset + 1] = fields.key().low();
+        cache[offset + 2] = packed;
+        cache[offset + 3] = ~(scanId ^ fields.key().high() ^ fields.key().low() ^ packed);
+        return fields;
+    }
+
+    private Fields computeFields(long scanId) {
+        Scan scan = generator.createScan(scanId);
+        return new Fields(
+                ScanCodec.computeKey(ScanCodec.encode(scan)),
+                generator.isPoison(scanId) ? 0 : Integer.parseInt(scan.id()),
+                (short) ScanGenerator.SCORER.score(scan),
+                (short) (secondScorer != null && generator.needsSecondScorer(scanId) ? secondScorer.score(scan) : -1));
     }
 }

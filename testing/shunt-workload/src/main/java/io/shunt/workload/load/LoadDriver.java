@@ -1,5 +1,6 @@
 package io.shunt.workload.load;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ShuntException;
@@ -22,6 +23,13 @@ public final class LoadDriver {
     /** A driver that is behind its schedule yields after this many queries, so that the loop still reads answers. */
     private static final int MAX_QUERIES_PER_TASK = 256;
 
+    /** A driver of a higher rate wakes at most once in {@link #MIN_WAKE_INTERVAL_NANOS}, because a wake-up costs more than a query. */
+    private static final double MAX_UNPACED_SCANS_PER_SECOND = 8_000;
+
+    /** Half of the interval between a busy client's batches. Latencies include this wait. */
+    private static final long MIN_WAKE_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
+
+    private final long minWakeIntervalNanos;
     private final ScanGenerator generator;
     private final Session session;
     private final Caller caller;
@@ -37,6 +45,9 @@ public final class LoadDriver {
         this.caller = caller;
         schedule = new ArrivalSchedule(
                 generator, clientIndex, generator.getWorkload().clients().count());
+        double scansPerSecond = generator.getWorkload().scans().ratePerSecond()
+                / generator.getWorkload().clients().count();
+        minWakeIntervalNanos = scansPerSecond > MAX_UNPACED_SCANS_PER_SECOND ? MIN_WAKE_INTERVAL_NANOS : 0;
     }
 
     /** Starts sending. The future completes once the run is over and its queries have ended; no event follows that. */
@@ -66,7 +77,9 @@ public final class LoadDriver {
     private void sendDueQueries() {
         for (int count = 0; schedule.hasNext(); count++) {
             if (schedule.peekScheduledNanos() > session.getTimeNanos()) {
-                session.scheduleAt(schedule.peekScheduledNanos(), this::sendDueQueries);
+                session.scheduleAt(
+                        Math.max(schedule.peekScheduledNanos(), session.getTimeNanos() + minWakeIntervalNanos),
+                        this::sendDueQueries);
                 return;
             }
             if (count == MAX_QUERIES_PER_TASK) {
