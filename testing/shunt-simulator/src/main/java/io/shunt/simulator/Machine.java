@@ -43,6 +43,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -175,10 +176,13 @@ final class Machine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (environment.checksInvariants()) {
-            assembly.findComponent(Coordinator.class)
-                    .ifPresent(coordinator -> endpoint.getLoop().setAfterEachEvent(coordinator::checkInvariants));
-        }
+        var epochCharger = new EpochCharger(endpoint.getLoop(), assembly::getTopology, environment.costs());
+        Optional<Coordinator> checkedCoordinator =
+                assembly.findComponent(Coordinator.class).filter(_ -> environment.checksInvariants());
+        endpoint.getLoop().setAfterEachEvent(() -> {
+            epochCharger.chargeNewEpoch();
+            checkedCoordinator.ifPresent(Coordinator::checkInvariants);
+        });
         return new Loop(endpoint, assembly, resources);
     }
 

@@ -70,7 +70,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--costs",
             paramLabel = "PROFILE",
-            description = "The engine's CPU costs: calibrated (default) as on real processes, or high.")
+            description = "The engine's CPU costs: calibrated (default) as on real processes, high, or fleet.")
     private CostProfile costs = CostProfile.CALIBRATED;
 
     @Option(names = "--check-invariants", description = "Checks the invariants after every event, which is slow.")
