@@ -8,6 +8,7 @@ import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.SetDraining;
+import io.shunt.protocol.wire.WitnessReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,43 @@ class TopologyDistributionTest {
             assertThat(cluster.pin("coordinator-" + index).topology().getEpoch())
                     .isEqualTo(epoch);
         }
+    }
+
+    @Test
+    void leaderAsksTheWitnessesForAnEpochOnlyOnceTheyHaveIt() {
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        List<WitnessReply> replies = new ArrayList<>();
+        cluster.network.drop((sender, _, envelope) -> {
+            // An idle coordinator learns of an epoch only from its next pin.
+            if (!sender.startsWith("coordinator")
+                    && envelope.getWitness().getReply().getId() != 0) {
+                replies.add(envelope.getWitness().getReply());
+            }
+            return false;
+        });
+
+        drainWorker("rule-7");
+
+        assertThat(replies).hasSizeGreaterThan(WORKER_COUNT / 2).allMatch(WitnessReply::getIsGranted);
+    }
+
+    @Test
+    void replicaSpreadsTheAnnouncementsOfAnEpoch() {
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        List<Long> announcementNanos = new ArrayList<>();
+        cluster.network.drop((sender, _, envelope) -> {
+            if (sender.equals("catalog-1")
+                    && envelope.getCatalog().getAnnouncement().getPosition().getEpoch() == 2) {
+                announcementNanos.add(cluster.scheduler.nanoTime());
+            }
+            return false;
+        });
+
+        drainWorker("rule-7");
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(Duration.ofNanos(announcementNanos.get(80) - announcementNanos.getFirst()))
+                .isGreaterThan(Duration.ofMillis(80));
     }
 
     private void observeMessages() {

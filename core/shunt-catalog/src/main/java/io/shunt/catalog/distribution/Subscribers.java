@@ -13,9 +13,10 @@ import java.util.function.Consumer;
 
 /** The nodes that follow the topology through one catalog replica. */
 public final class Subscribers {
-    // Every replica announces a change at the same time, so an unpaced announcement would stall all pins.
+    // Every replica announces a change at the same time, so an unpaced announcement would stall all pins. An
+    // announcement and the fetch that follows it cost a replica up to 0.6 ms.
     private static final int BATCH_SIZE = 8;
-    private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+    private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(12);
 
     private final EventLoop loop;
     private final Consumer<Peer> announcer;

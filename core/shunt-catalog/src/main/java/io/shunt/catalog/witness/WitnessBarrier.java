@@ -1,5 +1,7 @@
 package io.shunt.catalog.witness;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.catalog.CatalogState;
@@ -8,6 +10,7 @@ import io.shunt.catalog.ReplicatedLog;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,12 @@ public final class WitnessBarrier {
     /** After this long without a majority, the leader steps down, because a follower may reach one. */
     private static final long STEP_DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+    /** How long a new topology takes to reach most witnesses, for each member above {@link #MAX_UNDELAYED_MEMBER_COUNT}. */
+    private static final long DISTRIBUTION_NANOS_PER_MEMBER = MICROSECONDS.toNanos(400);
+
+    private static final int MAX_UNDELAYED_MEMBER_COUNT = 100;
+    private static final long MAX_DISTRIBUTION_NANOS = MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
@@ -25,7 +34,10 @@ public final class WitnessBarrier {
     private final Runnable onRecorded;
     private long recordedVersion;
     private long recordedEpoch;
+
+    /** The running round, or the timer that starts it. */
     private @Nullable Cancellable round;
+
     private Cancellable stepDownTimer = () -> {};
 
     /** A member that the epoch {@link #additionEpoch} added, and that may start only after the response. */
@@ -69,13 +81,36 @@ public final class WitnessBarrier {
             cancelRound();
         } else if (round == null && !(hasRecordedEpoch(epoch) && hasRecordedVersion(state.getPublishedVersion()))) {
             scheduleStepDown();
-            round = witnesses.storeState(epoch == additionEpoch ? addedNodeId : "", () -> {
-                cancelRound();
-                recordedVersion = state.getPublishedVersion();
-                recordedEpoch = epoch;
-                onRecorded.run();
-            });
+            long delayNanos =
+                    hasRecordedVersion(state.getPublishedVersion()) ? estimateDistributionNanos(state.topology()) : 0;
+            if (delayNanos > 0) {
+                round = loop.schedule(delayNanos, this::startRound);
+            } else {
+                startRound();
+            }
         }
+    }
+
+    /**
+     * A witness refuses an epoch that it lacks, and then fetches the topology from the leader. An earlier round would
+     * therefore cost the leader four exchanges with each witness instead of one.
+     */
+    private static long estimateDistributionNanos(ClusterState topology) {
+        return Math.clamp(
+                (topology.getMembersCount() - MAX_UNDELAYED_MEMBER_COUNT) * DISTRIBUTION_NANOS_PER_MEMBER,
+                0,
+                MAX_DISTRIBUTION_NANOS);
+    }
+
+    private void startRound() {
+        CatalogState state = stateMachine.getState();
+        long epoch = state.topology().getEpoch();
+        round = witnesses.storeState(epoch == additionEpoch ? addedNodeId : "", () -> {
+            cancelRound();
+            recordedVersion = state.getPublishedVersion();
+            recordedEpoch = epoch;
+            onRecorded.run();
+        });
     }
 
     private void scheduleStepDown() {
