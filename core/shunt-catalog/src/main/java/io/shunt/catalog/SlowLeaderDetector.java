@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.wire.ClusterState;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ final class SlowLeaderDetector {
 
     private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(600);
 
+    /** A new epoch would stall any leader, for a time that grows with the cluster, and an election adds to that load. */
+    private static final long EPOCH_GRACE_NANOS_PER_MEMBER = MILLISECONDS.toNanos(1);
+
     private final ReplicaContext replica;
     private final BooleanSupplier hasLargeRequest;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -36,6 +40,8 @@ final class SlowLeaderDetector {
     private long leaderSinceNanos;
     private long lastStallEndNanos;
     private int stallCount;
+    private long epoch;
+    private long epochNanos;
 
     /** A large request causes stalls of its own, and an election would restart it, so they do not count. */
     SlowLeaderDetector(ReplicaContext replica, BooleanSupplier hasLargeRequest) {
@@ -63,7 +69,13 @@ final class SlowLeaderDetector {
             return;
         }
         long now = replica.getLoop().nanoTime();
-        if (now - dueNanos >= MIN_STALL_NANOS && !hasLargeRequest.getAsBoolean()) {
+        ClusterState topology = replica.getState().topology();
+        if (topology.getEpoch() != epoch) {
+            epoch = topology.getEpoch();
+            epochNanos = now;
+        }
+        boolean followsEpoch = now - epochNanos < topology.getMembersCount() * EPOCH_GRACE_NANOS_PER_MEMBER;
+        if (now - dueNanos >= MIN_STALL_NANOS && !followsEpoch && !hasLargeRequest.getAsBoolean()) {
             stallCount = dueNanos - lastStallEndNanos < SERIES_TIMEOUT_NANOS ? stallCount + 1 : 1;
             lastStallEndNanos = now;
             if (stallCount >= MAX_STALL_COUNT && now - leaderSinceNanos >= backoffNanos) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.RuleChange;
 import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.SetDraining;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowLeaderDetectorTest {
-    private final TestCluster cluster = new TestCluster(3, 1);
+    private TestCluster cluster = new TestCluster(3, 1);
 
     @BeforeEach
     void waitForBackoff() {
@@ -48,6 +50,22 @@ class SlowLeaderDetectorTest {
         stallLoop("catalog-0", 50, 80, 20);
 
         assertThat(cluster.getLog(0).stepDownCount).isZero();
+    }
+
+    @Test
+    void leaderOfALargeClusterDoesNotStepDownDirectlyAfterAnEpoch() {
+        cluster = new TestCluster(3, 400);
+        waitForBackoff();
+        var _ = cluster.startCall(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("rule-0").setDraining(true))
+                .build());
+        cluster.runUntil(() -> cluster.topologyById.get("catalog-0").getEpoch() == 2);
+
+        stallLoop("catalog-0", 5, 50, 20);
+        assertThat(cluster.getLog(0).stepDownCount).isZero();
+
+        stallLoop("catalog-0", 7, 50, 20);
+        assertThat(cluster.getLog(0).stepDownCount).isOne();
     }
 
     private void stallLoop(String nodeId, int stallCount, long stallMillis, long gapMillis) {
