@@ -7,12 +7,15 @@ import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RestoreOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class GroupAdoptionTest {
@@ -98,6 +101,78 @@ class GroupAdoptionTest {
         assertThat(pinTopology().getGroupsList())
                 .extracting(ReplicaGroup::getReplicasCount)
                 .containsExactly(1, 3, 3);
+    }
+
+    @Test
+    void completesChangesThatEndCloseTogetherInOneEpoch() {
+        ClusterState changing = startChangesOfTwentyGroups();
+
+        for (ReplicaGroup group : changing.getGroupsList()) {
+            finishCopies(group, 4);
+            cluster.scheduler.runFor(Duration.ofMillis(30));
+        }
+
+        ClusterState completed = pinTopology();
+        assertThat(completed.getGroupsList()).noneMatch(ReplicaGroup::hasChange);
+        assertThat(completed.getEpoch()).isEqualTo(changing.getEpoch() + 1);
+    }
+
+    @Test
+    void completesAChangeAlthoughTheOthersStall() {
+        ReplicaGroup group = startChangesOfTwentyGroups().getGroups(0);
+
+        finishCopies(group, 4);
+
+        assertThat(pinTopology().getGroupsList())
+                .filteredOn(candidate -> !candidate.hasChange())
+                .extracting(ReplicaGroup::getId)
+                .containsExactly(group.getId());
+    }
+
+    @Test
+    void membersReportLessOftenWhileManyGroupsChange() {
+        startChangesOfTwentyGroups().getGroupsList().forEach(group -> finishCopies(group, 1));
+        var reportCount = new AtomicInteger();
+        cluster.network.drop((_, receiver, envelope) -> {
+            if (receiver.equals("catalog-0") && envelope.getCatalog().hasGroupReport()) {
+                reportCount.incrementAndGet();
+            }
+            return false;
+        });
+
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        // 20 nodes report every 300 ms.
+        assertThat(reportCount.get()).isBetween(180, 220);
+    }
+
+    /** Returns a topology whose changes wait for {@link #finishCopies}. */
+    private ClusterState startChangesOfTwentyGroups() {
+        cluster.restartWithStations(80);
+        List<ReplicaGroup> groups = pinTopology().getGroupsList();
+        groups.forEach(group -> finishCopies(group, 4));
+        assertThat(pinTopology().getStartedGroupIdsList()).hasSize(20);
+        cluster.readyGroupIdsByNodeId.clear();
+        for (ReplicaGroup group : groups) {
+            cluster.callSuccessfully(CatalogRequest.newBuilder()
+                    .setReconfigureGroup(ReconfigureGroup.newBuilder()
+                            .setGroupId(group.getId())
+                            .setConfiguration(GroupConfiguration.newBuilder()
+                                    .addAllReplicas(group.getReplicasList())
+                                    .setWriteQuorum(3)
+                                    .setReadQuorum(3)))
+                    .build());
+        }
+        ClusterState changing = pinTopology();
+        assertThat(changing.getGroupsList()).allMatch(ReplicaGroup::hasChange);
+        return changing;
+    }
+
+    /** Makes the first {@code memberCount} members ready, with which they also report a complete copy. */
+    private void finishCopies(ReplicaGroup group, int memberCount) {
+        group.getReplicasList().stream()
+                .limit(memberCount)
+                .forEach(nodeId -> cluster.readyGroupIdsByNodeId.put(nodeId, Set.of(group.getId())));
     }
 
     private void addStation() {

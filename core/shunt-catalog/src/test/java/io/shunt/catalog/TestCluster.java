@@ -138,15 +138,18 @@ public final class TestCluster {
 
     /** Replaces the cluster by a new one whose only intake node is intake-0. */
     void restartWithOneStation() {
-        List<Member> members = clusterFile.getMembersList().stream()
-                .filter(member ->
-                        member.getRole() != NodeRole.INTAKE || member.getId().equals("intake-0"))
+        restartWithStations(1);
+    }
+
+    /** Replaces the cluster by a new one with {@code stationCount} intake nodes. */
+    void restartWithStations(int stationCount) {
+        List<Member> otherMembers = clusterFile.getMembersList().stream()
+                .filter(member -> member.getRole() != NodeRole.INTAKE)
                 .toList();
-        clusterFile
-                .clearMembers()
-                .addAllMembers(members)
-                .clearGroups()
-                .addAllGroups(ReplicaPlacement.createGroups(members));
+        clusterFile.clearMembers().addAllMembers(otherMembers);
+        addMembers("intake", NodeRole.INTAKE, stationCount);
+        List<Member> members = clusterFile.getMembersList();
+        clusterFile.clearGroups().addAllGroups(ReplicaPlacement.createGroups(members));
         nodeById.values().forEach(SimulatedNode::crash);
         log.commands.clear();
         witnessStoreById.clear();

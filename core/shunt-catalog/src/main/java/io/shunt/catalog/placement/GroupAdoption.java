@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On the leader, records that a replica group has started once a read quorum of it is ready. An empty disk cannot tell a
@@ -33,6 +34,9 @@ public final class GroupAdoption implements Component {
     /** A node whose last report is older may have stopped. */
     private static final long MAX_REPORT_AGE_NANOS = MILLISECONDS.toNanos(300);
 
+    /** How long a finished change waits to share its epoch with those still running, for each other changing group. */
+    private static final long COMPLETION_DELAY_PER_GROUP_NANOS = MILLISECONDS.toNanos(50);
+
     private final NodeContext context;
     private final ReplicatedLog log;
     private final BooleanSupplier canPropose;
@@ -40,6 +44,9 @@ public final class GroupAdoption implements Component {
     private final Map<String, Long> reportNanosByNodeId = new HashMap<>();
     private Topology topology = Positions.EMPTY.topology();
     private boolean isAppending;
+
+    /** When the leader first found a change that it could complete. Null if it has found none. */
+    private @Nullable Long completableSinceNanos;
 
     public GroupAdoption(NodeContext context, ReplicatedLog log, BooleanSupplier canPropose) {
         this.canPropose = canPropose;
@@ -73,12 +80,10 @@ public final class GroupAdoption implements Component {
         List<ReplicaGroup> undersizedGroups =
                 ReplicaPlacement.listUndersizedGroups(topology.getState().getGroupsList());
         ClusterState.Builder next = topology.getState().toBuilder().setEpoch(topology.getEpoch() + 1);
+        boolean areCompletionsDue = updateCompletionTimer();
         for (int index = 0; index < next.getGroupsCount(); index++) {
             ReplicaGroup group = next.getGroups(index);
-            if (GroupChanges.canCompleteChange(
-                    group,
-                    nodeId -> GroupChanges.hasCopied(group, getReport(nodeId).getCopiesList()),
-                    /* hasFailed= */ _ -> false)) {
+            if (areCompletionsDue && canCompleteChange(group)) {
                 next.setGroups(index, GroupChanges.completeChange(group));
             } else if (undersizedGroups.contains(group) && canGrow(group)) {
                 ReplicaPlacement.planGrowth(topology, group, this::hasRecentReport)
@@ -94,6 +99,9 @@ public final class GroupAdoption implements Component {
                 .filter(groupId -> !groupIds.contains(groupId))
                 .forEach(next::addEmptyGroupIds);
         isAppending = true;
+        if (areCompletionsDue) {
+            completableSinceNanos = null;
+        }
         // The command has no effect if another has taken its epoch. The replicas then report again.
         log.append(
                 CatalogState.createTopologyCommand(
@@ -101,6 +109,32 @@ public final class GroupAdoption implements Component {
                         PlannedChanges.deferChanges(topology.getState(), next.build()),
                         context.loop().wallTimeMillis()),
                 _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
+    }
+
+    /** Returns whether all changes can complete, or the first that could has waited long enough for the others. */
+    private boolean updateCompletionTimer() {
+        List<ReplicaGroup> changingGroups = topology.getState().getGroupsList().stream()
+                .filter(ReplicaGroup::hasChange)
+                .toList();
+        long completableCount =
+                changingGroups.stream().filter(this::canCompleteChange).count();
+        if (completableCount == 0) {
+            completableSinceNanos = null;
+            return false;
+        }
+        long nowNanos = context.loop().nanoTime();
+        if (completableSinceNanos == null) {
+            completableSinceNanos = nowNanos;
+        }
+        return completableCount == changingGroups.size()
+                || nowNanos - completableSinceNanos >= (changingGroups.size() - 1) * COMPLETION_DELAY_PER_GROUP_NANOS;
+    }
+
+    private boolean canCompleteChange(ReplicaGroup group) {
+        return GroupChanges.canCompleteChange(
+                group,
+                nodeId -> GroupChanges.hasCopied(group, getReport(nodeId).getCopiesList()),
+                /* hasFailed= */ _ -> false);
     }
 
     /** The larger quorums leave no spare replica during the copy, so none may be missing. */

@@ -24,6 +24,9 @@ public final class GroupRegistration implements Component {
     /** At a first start all intake nodes report, so each unstarted group adds this much to the interval. */
     private static final long INTERVAL_PER_UNSTARTED_GROUP_NANOS = MILLISECONDS.toNanos(4);
 
+    /** After a zone's loss all groups change. This limits a catalog replica to about 400 reports a second. */
+    private static final long INTERVAL_PER_CHANGING_GROUP_NANOS = MILLISECONDS.toNanos(15);
+
     private final NodeContext context;
     private final IntPredicate isGroupReady;
     private final Supplier<List<GroupCopyProgress>> listCopies;
@@ -100,6 +103,12 @@ public final class GroupRegistration implements Component {
     private long getReportIntervalNanos() {
         int unstartedCount =
                 topology.getState().getGroupsCount() - topology.getState().getStartedGroupIdsCount();
-        return Math.max(REPORT_INTERVAL_NANOS, unstartedCount * INTERVAL_PER_UNSTARTED_GROUP_NANOS);
+        long changingCount = topology.getState().getGroupsList().stream()
+                .filter(ReplicaGroup::hasChange)
+                .count();
+        return Math.max(
+                REPORT_INTERVAL_NANOS,
+                unstartedCount * INTERVAL_PER_UNSTARTED_GROUP_NANOS
+                        + changingCount * INTERVAL_PER_CHANGING_GROUP_NANOS);
     }
 }
