@@ -39,6 +39,7 @@ final class FailureDetector {
     private final Map<String, Duration> downtimeByNodeId = new HashMap<>();
     private final Map<String, Duration> repairTimerByNodeId = new HashMap<>();
     private final Map<String, Long> fullDiskNanosByNodeId = new HashMap<>();
+    private final ReturnTracker returnTracker = new ReturnTracker();
     private final Set<String> roundProberIds = new HashSet<>();
     private final Set<String> roundUnreachableIds = new HashSet<>();
     private final Map<String, IntakeHealth> roundReplyByNodeId = new HashMap<>();
@@ -107,7 +108,13 @@ final class FailureDetector {
                 Map.copyOf(replyByNodeId),
                 Map.copyOf(downtimeByNodeId),
                 Map.copyOf(repairTimerByNodeId),
-                Set.copyOf(fullDiskNanosByNodeId.keySet()));
+                Set.copyOf(fullDiskNanosByNodeId.keySet()),
+                returnTracker.advanceRound(
+                        topology.getMembers(NodeRole.INTAKE).stream()
+                                .map(Member::getId)
+                                .toList(),
+                        nodeId -> FleetHealth.isReadyWithSpace(
+                                replyByNodeId.getOrDefault(nodeId, IntakeHealth.getDefaultInstance()))));
     }
 
     /** That is an outage of the site, whose nodes will return. Repairs would meanwhile crowd all groups onto a few disks. */

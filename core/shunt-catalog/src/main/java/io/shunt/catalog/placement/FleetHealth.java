@@ -14,12 +14,14 @@ import java.util.function.Predicate;
  * @param replyByNodeId the nodes that answered their last probe
  * @param repairTimerByNodeId the part of each downtime that counts towards {@code repair_after_s}, under earlier leaders too
  * @param fullNodeIds the nodes on which a copy has recently lacked disk space
+ * @param returnedNodeIds the ready nodes whose outage has ended within {@link ReturnTracker#RETURN_PERIOD}
  */
 record FleetHealth(
         Map<String, IntakeHealth> replyByNodeId,
         Map<String, Duration> downtimeByNodeId,
         Map<String, Duration> repairTimerByNodeId,
-        Set<String> fullNodeIds) {
+        Set<String> fullNodeIds,
+        Set<String> returnedNodeIds) {
     boolean isReachable(String nodeId) {
         return replyByNodeId.containsKey(nodeId);
     }
@@ -38,6 +40,15 @@ record FleetHealth(
         return (int) group.getReplicasList().stream()
                 .filter(nodeId -> isServing(nodeId, group))
                 .count();
+    }
+
+    boolean isReadyWithSpace(String nodeId) {
+        return isReadyWithSpace(getReply(nodeId));
+    }
+
+    /** A node that has just started reports no space until it has checked its disk. */
+    static boolean isReadyWithSpace(IntakeHealth reply) {
+        return reply.getIsReady() && reply.getSpareBytes() > 0;
     }
 
     boolean canReceiveReplica(String nodeId) {

@@ -81,7 +81,10 @@ final class PlacementPlanner {
         if (remainingNodeCount >= Quorums.ZONED.replicaCount()) {
             next.addAllShrunkGroupIds(shrunkGroupIds);
         }
-        if (mayEndRebalance && changedGroupIds.isEmpty() && groups.stream().allMatch(policy::isStable)) {
+        if (mayEndRebalance
+                && !policy.hasReturningZone()
+                && changedGroupIds.isEmpty()
+                && groups.stream().allMatch(policy::isStable)) {
             next.setRebalancing(false);
         }
         // A change starts only in a later epoch, and its group relies on the earlier members until then.
@@ -221,7 +224,7 @@ final class PlacementPlanner {
         boolean adoptsZones = next.getRebalancing()
                 && defaultQuorums.equals(Quorums.ZONED)
                 && Quorums.fromGroup(group).equals(Quorums.getDefault(Quorums.DEFAULT_REPLICA_COUNT));
-        if (!(isShrunk || adoptsZones) || !canStartOptionalChange(group)) {
+        if (!(isShrunk || adoptsZones) || policy.hasReturningZone() || !canStartOptionalChange(group)) {
             return;
         }
         List<String> replicaIds = new ArrayList<>(group.getReplicasList());
@@ -243,26 +246,39 @@ final class PlacementPlanner {
         boolean restoresZones = topology.getRepairAfter().isPositive()
                 && Quorums.fromGroup(group).equals(Quorums.ZONED)
                 && exceedsZoneLimit(group.getReplicasList());
-        if (!(restoresZones || next.getRebalancing()) || !canStartOptionalChange(group)) {
+        if (!(restoresZones || next.getRebalancing()) || policy.hasReturningZone() || !canStartOptionalChange(group)) {
             return;
         }
-        Function<String, List<String>> listPeers = memberId -> listMembers(group, nodeId -> !nodeId.equals(memberId));
+        planMove(group, group.getReplicasList())
+                // A returned zone gets both of its members in one change. Four sources stay, of which a sweep needs
+                // three.
+                .map(replicaIds -> restoresZones && exceedsZoneLimit(replicaIds)
+                        ? planMove(group, replicaIds).orElse(replicaIds)
+                        : replicaIds)
+                .ifPresent(replicaIds -> tryStartChange(group, replicaIds, Quorums.fromGroup(group)));
+    }
+
+    /** Returns {@code memberIds} with a better node in place of one present member of {@code group}, if there is one. */
+    private Optional<List<String>> planMove(ReplicaGroup group, List<String> memberIds) {
+        Function<String, List<String>> listPeers = memberId ->
+                memberIds.stream().filter(nodeId -> !nodeId.equals(memberId)).toList();
         Function<String, DomainOverlap> getOverlap =
                 nodeId -> scheduler.computeOverlap(nodeId, listPeers.apply(nodeId));
-        List<String> memberIds = group.getReplicasList().stream()
+        List<String> leavingIds = listMembers(group, memberIds::contains).stream()
                 .sorted(Comparator.comparing(getOverlap)
                         .thenComparingInt(scheduler::getStationCount)
                         .reversed())
                 .toList();
-        for (String leavingId : memberIds) {
+        for (String leavingId : leavingIds) {
             List<String> replicaIds = new ArrayList<>(listPeers.apply(leavingId));
             DomainOverlap oldOverlap = getOverlap.apply(leavingId);
             // While a zone is down, every group gets here in every round, and a search of all nodes would find nothing.
             if (!next.getRebalancing() && !scheduler.hasSparserZone(replicaIds, oldOverlap.sameZoneCount())) {
                 continue;
             }
-            String destinationId =
-                    scheduler.selectDestination(group, replicaIds, memberIds).orElse(null);
+            String destinationId = scheduler
+                    .selectDestination(group, replicaIds, group.getReplicasList())
+                    .orElse(null);
             if (destinationId == null) {
                 continue;
             }
@@ -272,11 +288,12 @@ final class PlacementPlanner {
             boolean isImprovement = next.getRebalancing()
                     ? newOverlap.compareTo(oldOverlap) < 0 || (newOverlap.equals(oldOverlap) && evensLoad)
                     : newOverlap.sameZoneCount() < oldOverlap.sameZoneCount();
-            replicaIds.add(destinationId);
-            if (isImprovement && tryStartChange(group, replicaIds, Quorums.fromGroup(group))) {
-                return;
+            if (isImprovement) {
+                replicaIds.add(destinationId);
+                return Optional.of(replicaIds);
             }
         }
+        return Optional.empty();
     }
 
     private boolean canStartOptionalChange(ReplicaGroup group) {

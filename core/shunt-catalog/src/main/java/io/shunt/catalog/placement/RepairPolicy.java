@@ -14,18 +14,22 @@ import java.util.stream.Collectors;
 /** Classifies the intake nodes and their zones by their health and the cluster's settings. */
 final class RepairPolicy {
     /** Three failed rounds of probes rule out a pause or a lost message. */
-    private static final Duration MIN_DOWNTIME = Duration.ofSeconds(3);
+    static final Duration MIN_DOWNTIME = Duration.ofSeconds(3);
 
     /** A rolling restart drains its nodes, and by default waits 10 minutes for each batch. */
     private static final Duration DRAINED_EXTRA_DOWNTIME = Duration.ofMinutes(15);
 
     private static final double LOST_ZONE_SHARE = 0.75;
 
+    /** The share of a zone's ready nodes that must have just returned. The restart of one node of many is no zone's return. */
+    private static final double RETURNING_ZONE_SHARE = 0.5;
+
     private final Topology topology;
     private final FleetHealth health;
     private final Set<String> failedIds = new HashSet<>();
     private final Set<String> lostZoneNodeIds = new HashSet<>();
     private final Collection<List<Member>> zones;
+    private final boolean hasReturningZone;
 
     RepairPolicy(Topology topology, FleetHealth health) {
         this.topology = topology;
@@ -42,6 +46,22 @@ final class RepairPolicy {
                 lostZoneNodeIds.addAll(unreachableIds);
             }
         }
+        hasReturningZone = zones.stream().anyMatch(this::isReturning);
+    }
+
+    /** Returns whether the nodes of some zone are becoming ready after an outage, and more may follow. */
+    boolean hasReturningZone() {
+        return hasReturningZone;
+    }
+
+    private boolean isReturning(List<Member> zone) {
+        List<String> readyIds = zone.stream()
+                .map(Member::getId)
+                .filter(health::isReadyWithSpace)
+                .toList();
+        return readyIds.size() < zone.size()
+                && readyIds.stream().filter(health.returnedNodeIds()::contains).count()
+                        > RETURNING_ZONE_SHARE * readyIds.size();
     }
 
     /** Returns whether the node has been unreachable for so long that its groups replace it. */

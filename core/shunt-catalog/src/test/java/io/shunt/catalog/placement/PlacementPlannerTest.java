@@ -28,6 +28,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
     private static final int REPAIR_AFTER_SECONDS = 60;
@@ -37,6 +39,7 @@ class PlacementPlannerTest {
     private final Map<String, Long> spareBytesByNodeId = new HashMap<>();
     private final Set<String> copiedNodeIds = new HashSet<>();
     private final Set<String> fullNodeIds = new HashSet<>();
+    private final Set<String> returnedNodeIds = new HashSet<>();
     private final Set<String> recoveringNodeIds = new HashSet<>();
     private ClusterState state = ClusterState.getDefaultInstance();
 
@@ -305,6 +308,52 @@ class PlacementPlannerTest {
         assertSurvivesAnyZone();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, REPAIR_AFTER_SECONDS})
+    void waitsForAllNodesOfAReturningZoneAndThenChangesEveryGroupOnce(int downtimeSeconds) {
+        createCluster(42, 6, 3);
+        setZoneDowntime(downtimeSeconds);
+        runToCompletion();
+
+        returnZoneExceptIntake1();
+        assertThat(planStep()).isFalse();
+
+        downtimeByNodeId.clear();
+        spareBytesByNodeId.put("intake-1", 0L);
+        assertThat(planStep()).isFalse();
+
+        spareBytesByNodeId.clear();
+        planStep();
+        completeChanges();
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void usesAReturnedZoneWithoutANodeThatStaysDown() {
+        createCluster(42, 6, 3);
+        setZoneDowntime(REPAIR_AFTER_SECONDS);
+        runToCompletion();
+        returnZoneExceptIntake1();
+
+        returnedNodeIds.clear();
+        runToCompletion();
+
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void replacesAFailedMemberWhileAZoneReturns() {
+        createCluster(42, 6, 3);
+        setZoneDowntime(REPAIR_AFTER_SECONDS);
+        runToCompletion();
+        returnZoneExceptIntake1();
+
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+        runToCompletion();
+
+        assertThat(listAllReplicas()).doesNotContain("intake-0");
+    }
+
     @Test
     void rebalanceAdoptsZones() {
         createCluster(24, 6, 1);
@@ -410,6 +459,12 @@ class PlacementPlannerTest {
                 .forEach(node -> downtimeByNodeId.put(node.getId(), Duration.ofSeconds(seconds)));
     }
 
+    private void returnZoneExceptIntake1() {
+        returnedNodeIds.addAll(downtimeByNodeId.keySet());
+        returnedNodeIds.remove("intake-1");
+        downtimeByNodeId.keySet().removeAll(returnedNodeIds);
+    }
+
     /** Returns whether the topology changed. */
     private boolean planStep() {
         Map<String, IntakeHealth> replyByNodeId = new HashMap<>();
@@ -429,7 +484,8 @@ class PlacementPlannerTest {
         replyByNodeId.keySet().removeAll(downtimeByNodeId.keySet());
         Optional<ClusterState> next = new PlacementPlanner(
                         new Topology(state),
-                        new FleetHealth(replyByNodeId, downtimeByNodeId, downtimeByNodeId, fullNodeIds))
+                        new FleetHealth(
+                                replyByNodeId, downtimeByNodeId, downtimeByNodeId, fullNodeIds, returnedNodeIds))
                 .planNextTopology(/* mayEndRebalance= */ true);
         state = next.orElse(state);
         return next.isPresent();
