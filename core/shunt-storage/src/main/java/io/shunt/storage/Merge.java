@@ -97,6 +97,7 @@ final class Merge {
     private long nextFromSecond;
     private @Nullable Read peerRead;
     private long requestId;
+    private long stepStartNanos;
     private long peerIncarnation = -1;
     private boolean peerReady = true;
     private boolean peerSuspect;
@@ -125,6 +126,7 @@ final class Merge {
     }
 
     void start() {
+        stepStartNanos = loop.nanoTime();
         nextFromSecond = Math.max(scope.fromSecond(), store.state.getWatermarkSecond());
         mergedDigests.headMap(store.state.getWatermarkSecond()).clear();
         startNextRun();
@@ -266,7 +268,7 @@ final class Merge {
                     scope.purpose() == Purpose.REPAIR);
             sendRequest(RepairRequest.newBuilder().setDigestQuery(digestQuery));
         } else {
-            end(true);
+            startNextStep(() -> end(true));
         }
     }
 
@@ -440,8 +442,23 @@ final class Merge {
     }
 
     private void sendRequest(RepairRequest.Builder request) {
-        requestId = loop.random().nextLong() | 1;
-        transmit(request.setRequestId(requestId), 0);
+        startNextStep(() -> {
+            requestId = loop.random().nextLong() | 1;
+            transmit(request.setRequestId(requestId), 0);
+        });
+    }
+
+    /** Runs {@code step} within this call, unless the {@link CopyThrottle} demands a pause. */
+    private void startNextStep(Runnable step) {
+        long pauseNanos = scope.purpose() == Purpose.COPY
+                ? store.copyThrottle.computePauseNanos(loop.nanoTime() - stepStartNanos)
+                : 0;
+        stepStartNanos = loop.nanoTime() + pauseNanos;
+        if (pauseNanos > 0) {
+            timer = loop.schedule(pauseNanos, step);
+        } else {
+            step.run();
+        }
     }
 
     private void transmit(RepairRequest.Builder request, int sendCount) {

@@ -198,6 +198,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         Topology previous = topology;
         topology = newTopology;
         store.window.update(topology);
+        store.copyThrottle.setTopology(topology);
         if (!topology.getState().getGroupsList().equals(previous.getState().getGroupsList())) {
             updateReplicas(previous);
             store.setOnlyReplica(

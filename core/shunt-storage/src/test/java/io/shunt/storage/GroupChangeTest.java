@@ -12,6 +12,7 @@ import io.shunt.api.RowKey;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.TestCluster.Listing;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -539,6 +541,47 @@ class GroupChangeTest {
         assertThat(cluster.readKeys(D, otherRange)).isEqualTo(otherKeys);
         announceChange(3, A, B, C, D);
         assertThat(cluster.readKeys(D, cluster.createRetainedRange())).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void copySlowsDownWhileManyMembersJoinOtherGroups() {
+        long aloneNanos = measureCopyNanos(0);
+
+        assertThat(measureCopyNanos(7)).isCloseTo(aloneNanos, Percentage.withPercentage(25));
+        assertThat(measureCopyNanos(63)).isBetween(3 * aloneNanos, 9 * aloneNanos);
+    }
+
+    /** Returns the time from the first to the last page of a copy. */
+    private long measureCopyNanos(int otherJoiningCount) {
+        keys.clear();
+        cluster = startCluster(4, 3);
+        storeBacklog();
+        cluster.waitUntilAllReady();
+        ClusterState.Builder state = cluster.topology.getState().toBuilder();
+        for (int groupId = 1; groupId <= otherJoiningCount; groupId++) {
+            state.addGroupsBuilder()
+                    .setId(groupId)
+                    .addStations("station-" + groupId)
+                    .addReplicas("joining-" + groupId)
+                    .getChangeBuilder()
+                    .addSources("source-" + groupId);
+        }
+        cluster.publishTopology(state);
+        // The steps of the copy then outweigh its retry timers.
+        cluster.network.setDelay(Duration.ofMillis(20), Duration.ofMillis(20));
+        List<Long> pageNanos = new ArrayList<>();
+        cluster.network.drop((_, receiver, envelope) -> {
+            if (receiver.equals(getId(E))
+                    && envelope.getStorage().getRepairReply().hasRowPage()) {
+                pageNanos.add(cluster.scheduler.nanoTime());
+            }
+            return false;
+        });
+        cluster.startChange(3, A, B, C, E);
+        cluster.announceTopology();
+        cluster.waitUntil(() -> !cluster.getGroup().hasChange());
+        assertThat(cluster.readKeys(E)).isEqualTo(keys);
+        return pageNanos.getLast() - pageNanos.getFirst();
     }
 
     /** Background repair is off, because it would hide a row that a change has missed. */

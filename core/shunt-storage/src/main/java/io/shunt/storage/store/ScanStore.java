@@ -11,6 +11,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.protocol.wire.TimeRange;
+import io.shunt.storage.CopyThrottle;
 import io.shunt.storage.MergePermits;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.OverlayDisk;
@@ -89,6 +90,7 @@ public final class ScanStore implements SegmentWriter.Owner {
     public final PeerClocks clocks;
     public final PurgePolicy purgePolicy;
     public final MergePermits mergePermits;
+    public final CopyThrottle copyThrottle = new CopyThrottle();
     public final FreeSpace freeSpace;
     public final FeedHorizon feedHorizon;
     public final RetiredSegments retiredSegments;
