@@ -16,11 +16,44 @@ A pin passes a replica and two levels of coordinators, each of which fetches and
 "Skip the work of an epoch that changes no route" followed that run, and **has no measurement on a fleet.** The encoding is sorted only if it is out of order. A coordinator keeps its assignment and pools, and reports the earlier epoch
 to clients, which then repeat no discovery. It does all the work after a skipped epoch, because a client may know that one's routes.
 
+## The leader's load, and fewer epochs
+
+Without a zone, three of five replicas live, so every pin needs the leader. For each epoch it asked over 400 witnesses that could not have the topology yet, announced it to each, served the fetches, and asked again.
+Its stalls then made it step down, and the election asked the witnesses once more.
+
+**The simulator shows this only weakly.** With calibrated costs, it missed nothing at full size and a tenth of the load, or at a third of the size and load. `--costs fleet` doubles the cost of a packet, which gives a quiet replica the fleet's 30% of a core after the loss.
+It also charges every node 20 ms for an epoch at 805 members. That is an estimate between the times above and the 37 ms that a join worker spent on the fleet, with its compiler.
+Pins then miss in the same phases as on the fleet, but 0.012% of the screens instead of 7.4%. It has no cold code and no saturated host, so **none of the following is known to meet the target, and none has run on a fleet.**
+
+The runs are `larkspur-zones` with all 805 nodes, 8,000 scans/s, 5 sweeps a second, 2,000 unchanging rules, 100 clients, a round trip of 2.5 ms and no random faults. They last 40 s: the zone pauses at 1 s, is killed at 7 s and restarts at 24 s, and `repair_after_s` is 10.
+Each row is one run with seed 124, and adds to the previous one. There were 160,267 screens and 196 sweeps, no missed sweep and no violation. So few misses cannot rank the rows.
+
+| Change | Epochs | Screens missed | `belt` p99, p99.9, worst second's p99, ms | Stores unconfirmed | Witness packets | Group reports | Topology fetches |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 24 | 20 | 102, 167, 191 | 0.082% | 52,500 | 50,500 | 21,500 |
+| The leader asks the witnesses once the topology has spread, and announcements take three times as long | 23 | 4 | 87, 138, 167 | 0.037% | 47,000 | 52,000 | 19,400 |
+| Stalls directly after an epoch end no leadership. **No gain in latency** | 19 | 4 | 89, 148, 176 | 0.046% | 40,600 | 55,500 | 15,900 |
+| Completions share an epoch, and reports slow down with the changing groups | 14 | 2 | 78, 138, 164 | 0.035% | 33,800 | 10,400 | 12,400 |
+| Moves wait for the whole returning zone, and take two members at once | 12 | 2 | 78, 135, 164 | 0.032% | 30,700 | 6,100 | 10,200 |
+| Copies slow down while many run. **No gain here** | 12 | 2 | 78, 135, 164 | 0.031% | 30,700 | 10,900 | 10,300 |
+| **Not in the product:** an intake node's pin fetches from one replica instead of three. With it, a group's change does not end in time in random-fault seed 160000004 | 12 | 0 | 73, 118, 131 | 0.006% | 30,700 | 10,800 | 9,700 |
+
+The groups' shrink completes within 6 s of the loss. No message, format or quorum changed, only when and from whom a message is sent, so no model or version gate did.
+The simulated groups hold too few rows to load a node with their copies. That limit rests on the fleet's CPU figures alone, which include the compiler.
+
+| Option | Assessment |
+| --- | --- |
+| Grow 12 groups at a time | Not built: six waves take 18 epochs instead of 3, and each fills some nodes, for which every wide sweep waits |
+| **Grow all groups in one change, and slow each copy** | Chosen. The total rate is bounded, and shared evenly |
+| Count a returned node once it is ready | Failed: it reports no disk space in its first probe, so half of the zone got groups a round before the rest |
+
 ## Untried
 
-- A pin that does not wait for an epoch which its query does not need. A screen needs only the tokens and closed stations, but a sweep needs the groups.
-- A limit on copies that follows the nodes' load. The present one, a change for every four intake nodes, does not bind with six replicas.
-- Growing a group only once its returning zone is warm and ready as a whole.
+- A pin that does not wait for an epoch. It still passes three nodes that each apply the epoch first, and a second with an epoch has a simulated p99 of 64 to 131 ms instead of 20.
+  Replicas could report an epoch late, as in a handover, while coordinators prefetch it. But a copy's pin writes the epoch back at once, and a member in the new epoch refuses the writes of the old one.
+- Intake nodes could pin through coordinators. All of them now ask the replicas when their groups change.
+- The real log grew by at least two entries for each epoch, probably with Ratis's entries that record the commit index. With a dead replica, each costs a round of witnesses. What a restart needs them for was not examined.
+- At 34 s, before any epoch, the kill of the paused zone took the real coordinators from 36% to 91% of a core. The cause is unknown; the clients counted 2.9 million disconnects in the run.
 
 ## Other runs
 
