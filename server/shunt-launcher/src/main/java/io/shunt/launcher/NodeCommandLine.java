@@ -131,7 +131,7 @@ public final class NodeCommandLine {
         };
     }
 
-    /** Within one core, C2 would take the queries' CPU time, so it runs only before the node is ready. */
+    /** Within one core, C2 would take the queries' CPU time, so the node controls when it runs. */
     static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsC2) {
         if (role == NodeRole.CATALOG) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
@@ -156,18 +156,10 @@ public final class NodeCommandLine {
                     "-XX:-AOTReplayTraining",
                     // The real node's first queries bring other types, for which speculative code would be discarded.
                     "-XX:-UseTypeSpeculation",
-                    // A method that runs once for each query reaches these thresholds in the warm-up.
+                    // These let the low thresholds take effect that CompilerPacer sets for a warm-up.
                     "-XX:Tier0InvokeNotifyFreqLog=5",
-                    "-XX:Tier3InvocationThreshold=60",
-                    "-XX:Tier3MinInvocationThreshold=30",
                     "-XX:Tier3InvokeNotifyFreqLog=6",
-                    "-XX:Tier4InvocationThreshold=180",
-                    "-XX:Tier4MinInvocationThreshold=60",
-                    "-XX:Tier4CompileThreshold=2000",
                     "-XX:Tier4LoadFeedback=100",
-                    // The loops of the threads would otherwise stay in the interpreter for many minutes.
-                    "-XX:Tier3BackEdgeThreshold=1000",
-                    "-XX:Tier4BackEdgeThreshold=2000",
                     // Less inlining halves the compiler's work.
                     "-XX:FreqInlineSize=80",
                     "-XX:MaxInlineLevel=6",

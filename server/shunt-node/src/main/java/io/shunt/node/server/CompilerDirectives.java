@@ -90,9 +90,9 @@ final class CompilerDirectives {
         restrictC2(streamPatterns(role), /* isBlocking= */ true);
     }
 
-    /** Lets C2 compile the code of {@code role} in the background, for a node that serves without a warm-up. */
-    static void compileInBackground(NodeRole role) throws IOException {
-        restrictC2(streamPatterns(role), /* isBlocking= */ false);
+    /** Lets C2 compile, in the background, every method that it has not been refused yet. */
+    static void clearDirectives() throws IOException {
+        runDiagnosticCommand("compilerDirectivesClear");
     }
 
     static Stream<String> streamPatterns(NodeRole role) {

@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.MemberConfig;
 import io.shunt.transport.HostResolver;
@@ -22,6 +23,9 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+        if (JvmWarmUp.CONFINES_C2) {
+            CompilerPacer.pauseProfiling();
+        }
         HostResolver.configureJvmCache();
         NodeOptions options = NodeOptions.fromSystemProperties();
         LogConfigurator.configureNode(options.nodeId(), options.logFile());
@@ -45,16 +49,7 @@ public final class NodeMain {
         }
         var stopRequested = new CountDownLatch(1);
         try (var directory = new DataDirectory(options.dataDirectory(), options.nodeId())) {
-            var warmUp = new WarmUpSchedule(new JvmWarmUp(clusterFile.config(), member, options.faultFile() != null));
-            if (JvmWarmUp.CONFINES_C2
-                    && !directory.isNew()
-                    && PeerProbe.areMostPeersDown(clusterFile.config(), member)) {
-                LOG.info("Listening before the warm-up, because most nodes with role={} are down", member.role());
-                warmUp.defer();
-            } else {
-                writeStatus(options, WARMING_UP, /* isNew= */ true);
-                warmUp.runNow();
-            }
+            WarmUpSchedule warmUp = startWarmUp(clusterFile.config(), member, options, directory.isNew());
             try (var server = new NodeServer(clusterFile, member, options)) {
                 delayShutdownForDrain(stopRequested);
                 reportReadiness(server, warmUp, options, stopRequested);
@@ -70,6 +65,29 @@ public final class NodeMain {
         }
         LOG.info("Stopped");
         halt(0);
+    }
+
+    /** Returns when the node should listen. */
+    private static WarmUpSchedule startWarmUp(
+            ClusterConfig config, MemberConfig member, NodeOptions options, boolean isDiskNew)
+            throws IOException, InterruptedException {
+        var warmUp = new JvmWarmUp(config, member, options.faultFile() != null);
+        var schedule = new WarmUpSchedule(warmUp);
+        WarmUpKind kind = JvmWarmUp.CONFINES_C2
+                ? WarmUpKind.select(member.role(), isDiskNew, PeerProbe.areMostPeersDown(config, member))
+                : WarmUpKind.FULL;
+        if (kind == WarmUpKind.DEFERRED) {
+            LOG.info("Listening before the warm-up, because most nodes with role={} are down", member.role());
+            schedule.defer();
+            return schedule;
+        }
+        writeStatus(options, WARMING_UP, /* isNew= */ true);
+        if (kind == WarmUpKind.QUICK) {
+            warmUp.runQuickRounds();
+        } else {
+            warmUp.runRounds();
+        }
+        return schedule;
     }
 
     /** The JVM ends when its shutdown hooks return, so this hook waits for the main thread, which halts the JVM. */

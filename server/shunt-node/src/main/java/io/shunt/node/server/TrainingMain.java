@@ -25,6 +25,7 @@ public final class TrainingMain {
         Path directory = Files.createTempDirectory("shunt-training-");
         try {
             LogConfigurator.configureNode("training", directory.resolve("log"));
+            CompilerPacer.pauseProfiling();
             NodeClasses.initializeClasses();
             var nextPort = new AtomicInteger();
             ClusterConfig config = new ClusterSpec()

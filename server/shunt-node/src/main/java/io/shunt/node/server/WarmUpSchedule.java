@@ -21,8 +21,6 @@ final class WarmUpSchedule {
     private static final long READINESS_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
     interface Actions {
-        void prepareToServeCold() throws IOException;
-
         /** Blocks until the rounds have ended or are cancelled. */
         void runRounds() throws IOException, InterruptedException;
 
@@ -54,12 +52,7 @@ final class WarmUpSchedule {
         this.executor = executor;
     }
 
-    void runNow() throws IOException, InterruptedException {
-        actions.runRounds();
-    }
-
-    void defer() throws IOException {
-        actions.prepareToServeCold();
+    void defer() {
         state = State.DEFERRED;
     }
 

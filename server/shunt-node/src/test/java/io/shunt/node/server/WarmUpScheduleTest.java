@@ -15,7 +15,7 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
     private final WarmUpSchedule schedule = new WarmUpSchedule(this, tasks::add);
 
     @BeforeEach
-    void deferWarmUp() throws IOException {
+    void deferWarmUp() {
         schedule.defer();
     }
 
@@ -26,7 +26,7 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
         assertThat(pollAt(60, true, WarmUpSchedule.MIN_WORK_ITEM_COUNT)).isTrue();
 
         assertThat(tasks).isEmpty();
-        assertThat(calls).containsExactly("prepare", "cancel");
+        assertThat(calls).containsExactly("cancel");
     }
 
     @Test
@@ -37,7 +37,7 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
         tasks.forEach(Runnable::run);
 
         assertThat(pollAt(7, true, WarmUpSchedule.MIN_WORK_ITEM_COUNT)).isTrue();
-        assertThat(calls).containsExactly("prepare", "run");
+        assertThat(calls).containsExactly("run");
     }
 
     @Test
@@ -49,7 +49,7 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
         assertThat(tasks).hasSize(1);
 
         assertThat(pollAt(21, true, WarmUpSchedule.MIN_WORK_ITEM_COUNT)).isTrue();
-        assertThat(calls).containsExactly("prepare", "cancel");
+        assertThat(calls).containsExactly("cancel");
     }
 
     @Test
@@ -66,11 +66,6 @@ class WarmUpScheduleTest implements WarmUpSchedule.Actions {
 
     private boolean pollAt(int seconds, boolean isReady, long workItemCount) throws IOException {
         return schedule.pollIsFinished(isReady, () -> workItemCount, SECONDS.toNanos(seconds));
-    }
-
-    @Override
-    public void prepareToServeCold() {
-        calls.add("prepare");
     }
 
     @Override

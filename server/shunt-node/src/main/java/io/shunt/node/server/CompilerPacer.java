@@ -1,0 +1,92 @@
+package io.shunt.node.server;
+
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides when hot methods reach the C2 compiler, on a node with at most one core, where C2 takes the CPU time of queries.
+ *
+ * <p>While profiling is paused, a hot method gets C1's code of tier 2. That is fast and collects no profile, so C2 does not
+ * follow. Unlike a directive that excludes C2, the pause is reversible. See journal/decisions/fleet-restart.md.
+ */
+final class CompilerPacer {
+    /** The share of the time in which the compilers may run beside queries. */
+    private static final double COMPILER_SHARE = 0.2;
+
+    /** The longest time for which one burst of compilation pauses the profiling. */
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** By then, few methods are left to compile. */
+    private static final Duration PACING_DURATION = Duration.ofMinutes(10);
+
+    /** Values of a flag that is compared with the length of C2's queue. */
+    private static final long NEVER = -1;
+
+    private static final long ALWAYS = Integer.MAX_VALUE;
+    private static final long WHEN_IDLE = 0;
+
+    /** When a method of tier 2 begins to collect a profile. */
+    private static final String PROFILING_FLAG = "Tier3DelayOff";
+
+    private record Flag(String name, long pausedValue, long warmUpValue) {}
+
+    /** In a warm-up, a method that runs once for each query reaches the thresholds, and so does the loop of each thread. */
+    private static final List<Flag> FLAGS = List.of(
+            new Flag(PROFILING_FLAG, NEVER, ALWAYS),
+            // When a newly compiled method, and an interpreted one, collects a profile.
+            new Flag("Tier3DelayOn", NEVER, ALWAYS),
+            new Flag("Tier0Delay", NEVER, ALWAYS),
+            // A method that has reached this percentage of a threshold ignores those three flags.
+            new Flag("TieredOldPercentage", Integer.MAX_VALUE, 1_000),
+            new Flag("Tier3InvocationThreshold", 200, 60),
+            new Flag("Tier3MinInvocationThreshold", 100, 30),
+            new Flag("Tier3BackEdgeThreshold", 60_000, 1_000),
+            new Flag("Tier4InvocationThreshold", 1_000, 180),
+            new Flag("Tier4MinInvocationThreshold", 200, 60),
+            new Flag("Tier4CompileThreshold", 15_000, 2_000),
+            new Flag("Tier4BackEdgeThreshold", 40_000, 2_000));
+
+    private static final JvmFlags JVM_FLAGS = new JvmFlags();
+
+    private double debtMillis;
+
+    static void pauseProfiling() {
+        FLAGS.forEach(flag -> JVM_FLAGS.setValue(flag.name(), flag.pausedValue()));
+    }
+
+    /** Sends methods to C2 after few calls. */
+    static void profileForWarmUp() {
+        FLAGS.forEach(flag -> JVM_FLAGS.setValue(flag.name(), flag.warmUpValue()));
+    }
+
+    /** Follows {@link #pauseProfiling}, and blocks for {@link #PACING_DURATION}. */
+    static void paceProfiling() throws InterruptedException {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        var pacer = new CompilerPacer();
+        long compilerMillis = compilers.getTotalCompilationTime();
+        for (long count = PACING_DURATION.dividedBy(POLL_INTERVAL); count > 0; count--) {
+            Thread.sleep(POLL_INTERVAL);
+            long previousMillis = compilerMillis;
+            compilerMillis = compilers.getTotalCompilationTime();
+            setProfiling(pacer.allowsProfiling(POLL_INTERVAL, compilerMillis - previousMillis));
+        }
+        setProfiling(true);
+    }
+
+    static void setProfiling(boolean isAllowed) {
+        JVM_FLAGS.setValue(PROFILING_FLAG, isAllowed ? WHEN_IDLE : NEVER);
+    }
+
+    /** Counts an {@code interval} in which compilations of {@code compilerMillis} have ended. */
+    boolean allowsProfiling(Duration interval, long compilerMillis) {
+        debtMillis = Math.clamp(
+                debtMillis + (double) compilerMillis - COMPILER_SHARE * (double) interval.toMillis(),
+                0,
+                COMPILER_SHARE * (double) MAX_PAUSE.toMillis());
+        return debtMillis == 0;
+    }
+}

@@ -1,0 +1,90 @@
+package io.shunt.node.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.wire.NodeRole;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class CompilerPacerTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    /** Flags apply to a whole JVM, so the test starts one. */
+    @Test
+    void hotMethodReachesC2OnlyAfterThePause() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-XX:+PrintCompilation",
+                        "-XX:CompileCommand=dontinline,*::step*",
+                        "-Xbatch",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Node.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(output)
+                .containsPattern("b  2 +\\S+::stepInPause ")
+                .doesNotContainPattern("b  [34] +\\S+::stepInPause ")
+                .containsPattern("b  2 +\\S+::stepThroughout ")
+                .containsPattern("b  4 +\\S+::stepThroughout ");
+    }
+
+    @Test
+    void burstOfCompilationPausesProfilingForFiveTimesItsDuration() {
+        var pacer = new CompilerPacer();
+
+        assertThat(pacer.allowsProfiling(SECOND, 150)).isTrue();
+        assertThat(pacer.allowsProfiling(SECOND, 900)).isFalse();
+        assertThat(countPausedSeconds(pacer)).isEqualTo(3);
+    }
+
+    @Test
+    void pauseEndsTenSecondsAfterAnyBurst() {
+        var pacer = new CompilerPacer();
+        pacer.allowsProfiling(SECOND, 60_000);
+
+        assertThat(countPausedSeconds(pacer)).isEqualTo(9);
+    }
+
+    private static long countPausedSeconds(CompilerPacer pacer) {
+        return Stream.generate(() -> pacer.allowsProfiling(SECOND, 0))
+                .takeWhile(isAllowed -> !isAllowed)
+                .count();
+    }
+
+    /** Takes the steps of a node whose deferred warm-up begins and is cancelled. */
+    static final class Node {
+        private Node() {}
+
+        public static void main(String[] arguments) throws Exception {
+            CompilerDirectives.beginWarmUp(NodeRole.RULE);
+            CompilerPacer.profileForWarmUp();
+            CompilerPacer.pauseProfiling();
+            CompilerDirectives.clearDirectives();
+            long value = 27;
+            for (int index = 0; index < 10_000; index++) {
+                value = stepInPause(stepThroughout(value));
+            }
+            CompilerPacer.setProfiling(true);
+            for (int index = 0; index < 10_000; index++) {
+                value = stepThroughout(value);
+            }
+            System.out.println(value);
+        }
+
+        private static long stepInPause(long value) {
+            return value % 2 == 0 ? value / 2 : 3 * value + 1;
+        }
+
+        private static long stepThroughout(long value) {
+            return value % 2 == 0 ? value / 2 : 3 * value + 1;
+        }
+    }
+}
