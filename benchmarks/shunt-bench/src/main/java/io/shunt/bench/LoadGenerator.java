@@ -7,6 +7,7 @@ import io.shunt.bench.http.ReadyCoordinators;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
 import io.shunt.workload.Workload;
+import io.shunt.workload.generator.ArrivalSchedule;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.generator.StreamRates;
 import io.shunt.workload.history.RowPredictor;
@@ -51,7 +52,7 @@ final class LoadGenerator implements AutoCloseable {
 
     @FunctionalInterface
     private interface CallerFactory {
-        Caller createCaller(ClientThread thread) throws IOException;
+        Caller createCaller(ClientThread thread, List<String> stations) throws IOException;
     }
 
     LoadGenerator(Stack stack, RunPlan plan, int hostIndex, ClusterDirectory directory) throws IOException {
@@ -70,7 +71,8 @@ final class LoadGenerator implements AutoCloseable {
         for (int index = 0; index < clientHosts.size(); index++) {
             if (clientHosts.get(index) == hostIndex) {
                 ClientThread thread = threads.get(clients.size() % threadCount);
-                clients.add(new Client(index, thread, factory.createCaller(thread)));
+                List<String> stations = ArrivalSchedule.listStations(workload, index, clientHosts.size());
+                clients.add(new Client(index, thread, factory.createCaller(thread, stations)));
             }
         }
         controlClient = clientHosts.getFirst() == hostIndex ? controlThread.connectClient(stack, directory) : null;
@@ -84,15 +86,20 @@ final class LoadGenerator implements AutoCloseable {
     private CallerFactory createCallerFactory(
             Workload.ClientInterface clientInterface, Stack stack, ClusterDirectory directory) throws IOException {
         return switch (clientInterface) {
-            case JAVA -> thread -> Caller.of(thread.connectClient(stack, directory));
+            case JAVA ->
+                (thread, stations) -> {
+                    ShuntClient client = thread.connectClient(stack, directory);
+                    client.connectStations(stations);
+                    return Caller.of(client);
+                };
             case GATEWAY ->
-                thread -> {
+                (thread, _) -> {
                     gateways.add(new Gateway(thread.connectClient(stack, directory), directory.readToken()));
                     return gateways.getLast().createCaller(thread.getLoop());
                 };
             case HTTP -> {
                 var coordinators = new ReadyCoordinators(directory, controlThread.getLoop());
-                yield thread -> coordinators.createCaller(thread.getLoop());
+                yield (thread, _) -> coordinators.createCaller(thread.getLoop());
             }
         };
     }

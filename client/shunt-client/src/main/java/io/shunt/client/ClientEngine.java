@@ -149,6 +149,10 @@ public final class ClientEngine implements Component {
         return metrics;
     }
 
+    void connectStations(List<String> stations) {
+        context.getLoop().execute(() -> coordinators.connectStations(stations));
+    }
+
     CompletableFuture<ScreenResult> submitScreen(Request request, Deadline deadline, @Nullable String station) {
         return submit(_ -> new ScreenCall(context, request, deadline, station));
     }

@@ -128,6 +128,13 @@ final class CoordinatorPool implements Coordinators {
     }
 
     @Override
+    public void connectStations(List<String> stations) {
+        if (!context.isClosed()) {
+            router.expectStations(stations);
+        }
+    }
+
+    @Override
     public boolean allowsResends() {
         return true;
     }

@@ -19,6 +19,9 @@ interface Coordinators extends Component {
     /** Returns whether a call may be sent more than once. */
     boolean allowsResends();
 
+    /** Connects to the coordinators that calls for {@code stations} will need. */
+    default void connectStations(List<String> stations) {}
+
     default void close() {}
 
     /** Returns the links to the discovered coordinators. */

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class Router {
     private final EventLoop loop;
     private final Map<String, Integer> groupIdByStation = new HashMap<>();
     private final Map<Integer, Route> routeByGroupId = new LinkedHashMap<>();
+    private final Set<String> expectedStations = new LinkedHashSet<>();
     private Assignment assignment = new Assignment(ClusterState.getDefaultInstance());
     private Map<String, CoordinatorLink> linkByLoopId = Map.of();
     private List<CoordinatorLink> seedLinks = List.of();
@@ -73,6 +76,19 @@ final class Router {
         assignment = newAssignment;
         routeByGroupId.replaceAll((groupId, _) -> createRoute(groupId));
         routeByGroupId.computeIfAbsent(lastGroupId, this::createRoute);
+        openExpectedRoutes();
+    }
+
+    /** Opens the routes of {@code stations} before their first calls, now or once they are in the topology. */
+    void expectStations(List<String> stations) {
+        expectedStations.addAll(stations);
+        openExpectedRoutes();
+    }
+
+    private void openExpectedRoutes() {
+        expectedStations.stream()
+                .filter(groupIdByStation::containsKey)
+                .forEach(station -> routeByGroupId.computeIfAbsent(groupIdByStation.get(station), this::createRoute));
         openLeadingLinks();
     }
 

@@ -345,6 +345,14 @@ public final class ShuntClient implements AutoCloseable {
                         Duration.ofMillis(state.getRetentionMillis()))));
     }
 
+    /**
+     * Starts to connect to the coordinators that screen the scans of {@code stations}, and returns at once. With over 16 coordinators,
+     * the first screens of a station otherwise wait for those handshakes. A station that does not exist yet is connected once it does.
+     */
+    public void connectStations(List<String> stations) {
+        engine.connectStations(List.copyOf(stations));
+    }
+
     /** Returns the calls for proposals, which share this client's connections. */
     public ProposalClient getProposals() {
         return new ProposalClient(this, engine);

@@ -131,6 +131,20 @@ class RoutingTest {
         assertThat(large.runScreens(100, _ -> 0)).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 11, 21})
+    void firstScreenOfAConnectedStationGoesToTheCoordinatorOfTheLaterOnes(int stationIndex) {
+        var large = new TestCluster(48);
+        large.client.connectStations(List.of("s" + stationIndex, "unknown"));
+        large.runFor(100);
+
+        large.runScreens(200, _ -> stationIndex);
+
+        assertThat(large.coordinators)
+                .filteredOn(coordinator -> !coordinator.exchanges.isEmpty())
+                .hasSize(1);
+    }
+
     @Test
     void divertsNothingBetweenBusyCoordinatorsOfDifferentGroups() {
         // Loads of 1 and 0.75.

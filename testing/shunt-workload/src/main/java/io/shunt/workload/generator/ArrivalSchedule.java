@@ -2,7 +2,9 @@ package io.shunt.workload.generator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.workload.Node;
 import io.shunt.workload.Range;
+import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.Workload.ScreenClass;
 import io.shunt.workload.Workload.SweepClass;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,14 +66,27 @@ public final class ArrivalSchedule implements Iterator<Query> {
                 .mapToDouble(index -> 1 / getScreenClass(index).scansPerQuery().getMean() / screenClassIndexes.size())
                 .toArray();
         totalQueriesPerScan = Arrays.stream(queriesPerScan).sum();
-        boolean shardsByStation = generator.getStations().size() >= shardCount;
         for (int stream = 0; stream < workload.scans().streamCount(); stream++) {
-            int shardKey = shardsByStation ? generator.getRates().getStationIndex(stream) : stream;
-            if (shardKey % shardCount == shardIndex) {
+            if (getShardIndex(generator.getRates(), generator.getStations().size(), stream, shardCount) == shardIndex) {
                 addScreen(stream, workload.createRandom("screen arrivals", stream), startNanos, stream);
                 addPoisonScreens(stream);
             }
         }
+    }
+
+    /** Returns the stations whose scans a shard sends. */
+    public static List<String> listStations(Workload workload, int shardIndex, int shardCount) {
+        var rates = new StreamRates(workload);
+        List<Node> nodes = workload.cluster().getNodes(Role.INTAKE);
+        return IntStream.range(0, workload.scans().streamCount())
+                .filter(stream -> getShardIndex(rates, nodes.size(), stream, shardCount) == shardIndex)
+                .mapToObj(stream -> nodes.get(rates.getStationIndex(stream)).id())
+                .distinct()
+                .toList();
+    }
+
+    private static int getShardIndex(StreamRates rates, int stationCount, int stream, int shardCount) {
+        return (stationCount >= shardCount ? rates.getStationIndex(stream) : stream) % shardCount;
     }
 
     @Override
