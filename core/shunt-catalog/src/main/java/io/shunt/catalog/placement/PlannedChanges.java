@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * Commits the start of a group's change in two epochs. The first only plans it, and the leader starts it once most witnesses have
  * recorded that. A recovery can lose the last epoch, but then finds the plan, and starts the same change. See
- * journal/bugs/lost-group-change.md.
+ * models/planned-change.pml and journal/bugs/lost-group-change.md.
  */
 public final class PlannedChanges {
     private final ReplicaContext replica;
