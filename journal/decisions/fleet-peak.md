@@ -66,3 +66,8 @@ The second runs were slower even in quiet seconds. Were the machines the cause, 
 
 **That is still open.** On the next draw, two machines had not warmed up their nodes 180 s after the launch, and 20 lost over 0.6 core each to the hypervisor before any load. A comparison would have been void again, so none ran.
 Whether the larger AOT cache has lengthened the start on such machines is not known either.
+
+## Fourth runs
+
+The question of the third runs stands, and the changes for sweeps near capacity have only been simulated. Does the first rule change still collapse the fleet on machines that are not slow?
+What do sweeps with 50 parts miss without reuse now? A short CPU test picks out slow machines first, and they are replaced.
