@@ -46,8 +46,13 @@ final class Escapes {
     static String unescape(String text) {
         String result = text;
         for (int depth = 0; depth < MAX_DEPTH && hasEscape(result); depth++) {
+            String previous = result;
             result = ESCAPE.matcher(result).replaceAll(escape -> Matcher.quoteReplacement(decodeEscape(escape)));
             result = UNPAIRED_SURROGATE.matcher(result).replaceAll(".");
+            // A name such as "Black&White" only looks escaped.
+            if (result.equals(previous)) {
+                break;
+            }
         }
         return result;
     }
