@@ -22,7 +22,7 @@ background and fell behind it, and a coordinator's thresholds were the defaults,
 
 ## Decision
 
-On a node with at most one core, **C2 runs before readiness or not at all** (`CompilerDirectives`).
+On a node with at most one core, **C2 runs before readiness or not at all** (`CompilerDirectives`). A node that starts into traffic has since come to [pace C2](fleet-restart.md#pacing-c2) instead.
 
 1. The warm-up waits for each C2 compilation, under low thresholds, and only for the code of the node's role.
 2. It runs what the real node will: two shards, groups of four, a real disk, the decision log, and the fault hooks if they are enabled. Replans
@@ -67,6 +67,14 @@ With the first change only, a tenth of the fleet on real machines failed 1 query
 
 Sweeps are scored on the join workers until those report a rising utilization, which takes 300 ms. Neither a memory of 100 ms for it, nor pricing by the median speed, changed a simulated cold start.
 The prefix `HS ` in the warm-up did not reach the matcher's slow path either.
+
+## Connections of the clients
+
+At 160,000 scans/s, a fleet failed queries for its first 5 to 15 s, and one client reported two timeouts 0.5 s late in the first 0.2 s. In a small run at the same rate for each node, the nodes
+were warm: their compilers took 5 to 26 ms/s in the first 6 s. Only the first second missed screens, all inside the cold load generator.
+
+What a small run lacks is lazy connections. With over 16 coordinators, a client opened its four TLS connections at its first screen, and meanwhile sent screens to another group's coordinator. A load host does that for
+50 clients on two or three threads. `ShuntClient.connectStations` now opens them earlier, and the benchmark calls it. This cause was read from the code.
 
 ## Each step by itself
 

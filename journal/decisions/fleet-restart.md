@@ -64,4 +64,39 @@ Ten nodes on five cores at 1,600 scans/s, one run each:
 | The JVM's default thresholds | 10 s |
 | C1 alone | 8 s |
 
-So the low thresholds, which exist for the warm-up, cost a cold node most of its delay. They are fixed when the JVM starts, so the launcher would have to probe the peers. That is not built.
+So the low thresholds, which exist for the warm-up, cost a cold node most of its delay.
+
+## Pacing C2
+
+The thresholds are fixed when the JVM starts, before the node knows whether its peers are up.
+
+| Option | Outcome |
+| --- | --- |
+| Probe the peers in the launcher, or start the JVM again with other flags | Not built. It costs a second JVM's start, and a node that then gets no traffic could not run the full warm-up |
+| Exclude C2 by a directive until the backlog has gone | An excluded method stays excluded |
+| A low priority for C2's thread | Not built. A quota charges it all the same |
+| **Write the JVM's flags at run time** (`JvmFlags`) | Chosen. The management API refuses these flags, so it uses the tables that HotSpot exports for the serviceability agent |
+
+With `Tier3DelayOn` and `Tier3DelayOff` at -1, the JVM takes C2's queue for too long, and gives each hot method C1's code without a profile. That is nearly as quick as C1 alone, and it can be undone.
+`CompilerPacer` undoes it from 15 s after the first traffic, in those tenths of a second in which the compilers have used less than a fifth of the time.
+
+Nine nodes on four shared cores with `cgroup` limits, at 800 scans/s and 50 sweeps/s. One run each; times count from the restart.
+
+| Build | Last second with over 1% of screens missed | Later misses, of 400 screens a second |
+| --- | --- | --- |
+| Low thresholds | 25 s | 1 |
+| Default thresholds | 15 s | 112 at the first rule change, at 19 s |
+| The two flags at -1, with the low thresholds | 25 s | 2 sweeps |
+| **Also `TieredOldPercentage`, `Tier0Delay` and higher thresholds** | 12 s | 1 screen at 13 s, and none in the next 45 s |
+
+**What failed:** the two flags alone. A method that has run for ten times a threshold ignores them, and with low thresholds that is nearly every method. Hot loops still ignore them, and do reach C2.
+
+## A worker's restart in a running cluster
+
+A shortened `crash-recovery` left 6.2% of the stores unconfirmed, against 2.3% on 0.3.0. The simulator, which has no warm-up, showed no such difference at 1,000 scans/s: 0.16% and 0.08% for two seeds, against 0.20% and 0.10%.
+The slow seconds were those of the partition, which follows the restart of another rack. While that rack warms up, three fifths of the groups have lost two replicas. So the duration of the warm-up is the suspect.
+
+A worker whose peers are up now runs 40 rounds with C1 alone, and then paces C2. With 20 rounds, that took 4.9 CPU seconds instead of 15 to 17. A coordinator keeps the full warm-up, because compiled code is all of its work.
+
+In one run at 400 scans/s for each intake node, one of four was restarted like that, together with a rule worker. No query missed. Its event loop took 86 to 91 ms/s in its first 12 s, when the others took 50 to 66, and
+61 to 67 ms/s after a minute, when they took 61 to 68.
