@@ -82,15 +82,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         channel = newChannel;
         network.loop().getReceiveBuffers().attach(newChannel, this::allowsNextRead);
         if (tls != null) {
-            // The event loop has no thread to wait for a close_notify that a dead peer never takes.
-            tls.setCloseNotifyFlushTimeoutMillis(1);
-            newChannel.pipeline().addLast(tls);
+            newChannel.pipeline().addLast(configureTls(tls));
         }
         newChannel.pipeline().addLast(new FrameDecoder(network, this));
         if (network.faults() != null) {
             newChannel.pipeline().addLast(new FaultHandler(network.faults(), network.loop(), this));
         }
         newChannel.pipeline().addLast(this);
+    }
+
+    static SslHandler configureTls(SslHandler tls) {
+        // The event loop has no thread to wait for a close_notify that a dead peer never takes.
+        tls.setCloseNotifyFlushTimeoutMillis(1);
+        return tls;
     }
 
     /** Gives up the channel before it has carried a byte, and leaves it open and without handlers. */

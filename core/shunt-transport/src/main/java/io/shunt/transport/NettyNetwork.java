@@ -35,6 +35,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     private final NetworkContext context;
     private final OutboundPeer.Connector connector;
+    private final OutboundPeer.Pacers pacers;
     private final @Nullable NodeCredentials credentials;
     private final Map<String, OutboundPeer> peerById = new HashMap<>();
     private final Map<String, String> addressById = new HashMap<>();
@@ -58,6 +59,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         this.loopNetworks = loopNetworks;
         this.context = context;
         this.connector = connector;
+        pacers = new OutboundPeer.Pacers(connector.isClient());
         this.credentials = credentials;
     }
 
@@ -218,7 +220,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private OutboundPeer getOutboundPeer(String nodeId) {
         OutboundPeer peer = peerById.get(nodeId);
         if (peer == null) {
-            peer = new OutboundPeer(context, connector, nodeId);
+            peer = new OutboundPeer(context, connector, pacers, nodeId);
             peerById.put(nodeId, peer);
         }
         return peer;

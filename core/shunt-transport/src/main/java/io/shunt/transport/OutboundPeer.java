@@ -3,7 +3,11 @@ package io.shunt.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
@@ -36,6 +40,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
 
     private final NetworkContext network;
     private final Connector connector;
+    private final Pacers pacers;
     private final String peerId;
 
     /** The IP addresses of the host name that were tried since the last established connection. */
@@ -45,6 +50,10 @@ final class OutboundPeer implements Peer, Connection.Owner {
     private @Nullable Connection connection;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private long nextAttemptNanos;
+
+    /** The connections that have closed since the start of the last established one, up to 2. */
+    private int closedCount;
+
     private boolean failureLogged;
     private boolean closed;
 
@@ -58,7 +67,15 @@ final class OutboundPeer implements Peer, Connection.Owner {
             @Nullable Supplier<SslContext> tls,
             boolean isClient) {}
 
-    OutboundPeer(NetworkContext network, Connector connector, String peerId) {
+    /** The peers of one network share them. A broken connection to a running peer does not wait behind the dead peers. */
+    record Pacers(ReconnectPacer firstAttempts, ReconnectPacer laterAttempts) {
+        Pacers(boolean isClient) {
+            this(new ReconnectPacer(/* isClient= */ false), new ReconnectPacer(isClient));
+        }
+    }
+
+    OutboundPeer(NetworkContext network, Connector connector, Pacers pacers, String peerId) {
+        this.pacers = pacers;
         this.network = network;
         this.connector = connector;
         this.peerId = peerId;
@@ -83,7 +100,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
             Connection newConnection =
                     new Connection(network, connector.handshakeFactory().apply(LoopIds.getNodeId(peerId)), this);
             connection = newConnection;
-            network.loop().schedule(nextAttemptNanos - network.loop().nanoTime(), () -> resolveAddress(newConnection));
+            network.loop().schedule(nextAttemptNanos - network.loop().nanoTime(), () -> paceAttempt(newConnection));
         }
         connection.send(envelope);
     }
@@ -113,6 +130,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
     @Override
     public void onEstablished(Connection source) {
         backoffNanos = MIN_BACKOFF_NANOS;
+        closedCount = 0;
         failureLogged = false;
         triedAddresses.clear();
     }
@@ -120,6 +138,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
     @Override
     public void onClosed(Connection source, Throwable cause) {
         connection = null;
+        closedCount = Math.min(closedCount + 1, 2);
         nextAttemptNanos = network.loop().nanoTime() + network.loop().random().nextLong(backoffNanos / 2, backoffNanos);
         backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
         LOG.debug("The connection to peer={} at address={} closed: {}", peerId, address, cause.toString());
@@ -141,6 +160,7 @@ final class OutboundPeer implements Peer, Connection.Owner {
         if (moved) {
             disconnect("the address changed");
             nextAttemptNanos = 0;
+            closedCount = 0;
         }
     }
 
@@ -175,6 +195,17 @@ final class OutboundPeer implements Peer, Connection.Owner {
         }
     }
 
+    private void paceAttempt(Connection target) {
+        ReconnectPacer pacer = closedCount == 1 ? pacers.firstAttempts() : pacers.laterAttempts();
+        long delayNanos =
+                closedCount == 0 ? 0 : pacer.reserveAttempt(network.loop().nanoTime());
+        if (delayNanos == 0) {
+            resolveAddress(target);
+        } else {
+            network.loop().schedule(delayNanos, () -> resolveAddress(target));
+        }
+    }
+
     private void resolveAddress(Connection target) {
         if (address == null) {
             target.close(new UnknownHostException("the peer has no address"));
@@ -206,6 +237,18 @@ final class OutboundPeer implements Peer, Connection.Owner {
         return addresses.stream().filter(triedAddresses::add).findFirst().orElseThrow();
     }
 
+    /** Returns a handler that replaces itself by TLS once the socket has connected. The engine doubles the cost of a refused attempt. */
+    private static ChannelHandler createTlsStarter(Supplier<SslContext> tls, String host, int port) {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+                SslHandler handler = tls.get().newHandler(context.alloc(), host, port);
+                context.pipeline().replace(this, null, Connection.configureTls(handler));
+                context.fireChannelActive();
+            }
+        };
+    }
+
     private void connect(Connection target, String host, InetSocketAddress resolved) {
         if (target.isClosed()) {
             return;
@@ -223,9 +266,10 @@ final class OutboundPeer implements Peer, Connection.Owner {
                     if (loopIndex > 0) {
                         channel.pipeline().addLast(LoopPrefix.createWriter(loopIndex));
                     }
-                    target.attach(
-                            channel,
-                            tls == null ? null : tls.get().newHandler(channel.alloc(), host, resolved.getPort()));
+                    if (tls != null) {
+                        channel.pipeline().addLast(createTlsStarter(tls, host, resolved.getPort()));
+                    }
+                    target.attach(channel, null);
                 })
                 .connect(resolved)
                 .addListener(attempt -> {
