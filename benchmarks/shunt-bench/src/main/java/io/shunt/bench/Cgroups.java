@@ -85,7 +85,12 @@ final class Cgroups {
         Files.writeString(burstFile, cores == 0 ? "0" : quota);
     }
 
-    /** Gives the node a share of a contended machine in proportion to {@code cores}. */
+    /** An idle node yields a processor at once to any other, which a low weight alone does only after a time slice. */
+    void setIdle(String nodeId, boolean isIdle) throws IOException {
+        Files.writeString(root.resolve(nodeId).resolve("cpu.idle"), isIdle ? "1" : "0");
+    }
+
+    /** Gives the node, which must not be idle, a share of a contended machine in proportion to {@code cores}. */
     void setWeight(String nodeId, double cores) throws IOException {
         long weight = Math.clamp(Math.round(cores * WEIGHT_PER_CORE), 2, MAX_WEIGHT);
         Files.writeString(

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies faults to the process of one node. Its actions block, and run in order of submission on a shared pool. */
 final class NodeProcess {
-    private static final double RESTART_WEIGHT_CORES = 0.01;
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
     /** How long a kill waits for the counters that it would otherwise lose. */
     private static final Duration LAST_READING_TIMEOUT = Duration.ofMillis(50);
@@ -170,8 +169,10 @@ final class NodeProcess {
         if (cgroups != null) {
             cgroups.setLimit(nodeId, isRestarting ? 0 : settings.computeProcessCoreLimit());
             // A starting JVM has no limit, so it gets only what the other nodes leave, as if it had its own machine.
-            double nominalCores = settings.throttleCores() == 0 ? 1 : settings.throttleCores();
-            cgroups.setWeight(nodeId, isRestarting ? RESTART_WEIGHT_CORES : nominalCores);
+            cgroups.setIdle(nodeId, isRestarting);
+            if (!isRestarting) {
+                cgroups.setWeight(nodeId, settings.throttleCores() == 0 ? 1 : settings.throttleCores());
+            }
         }
     }
 

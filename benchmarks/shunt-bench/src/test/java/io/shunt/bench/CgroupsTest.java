@@ -35,6 +35,13 @@ class CgroupsTest {
     }
 
     @Test
+    void marksANodeAsIdle() throws IOException {
+        Files.writeString(parent.resolve("cgroup.subtree_control"), "cpu\n");
+        new Cgroups(parent.resolve("run"), List.of("rule-0")).setIdle("rule-0", true);
+        assertThat(parent.resolve("run/rule-0/cpu.idle")).hasContent("1");
+    }
+
+    @Test
     void refusesAParentWithoutTheCpuController() throws IOException {
         Files.writeString(parent.resolve("cgroup.subtree_control"), "cpuset\n");
         assertThatThrownBy(() -> new Cgroups(parent.resolve("run"), List.of())).hasMessageContaining("--cgroup-parent");
