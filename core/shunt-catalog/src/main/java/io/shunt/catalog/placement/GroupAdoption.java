@@ -37,6 +37,12 @@ public final class GroupAdoption implements Component {
     /** How long a finished change waits to share its epoch with those still running, for each other changing group. */
     private static final long COMPLETION_DELAY_PER_GROUP_NANOS = MILLISECONDS.toNanos(50);
 
+    /** An update visits every group, and after a zone's loss hundreds of nodes report. */
+    private static final long UPDATE_INTERVAL_PER_GROUP_NANOS = MILLISECONDS.toNanos(1);
+
+    /** Up to this many groups, each report causes an update. */
+    private static final int MAX_UNPACED_GROUP_COUNT = 16;
+
     private final NodeContext context;
     private final ReplicatedLog log;
     private final BooleanSupplier canPropose;
@@ -44,6 +50,7 @@ public final class GroupAdoption implements Component {
     private final Map<String, Long> reportNanosByNodeId = new HashMap<>();
     private Topology topology = Positions.EMPTY.topology();
     private boolean isAppending;
+    private boolean isUpdateScheduled;
 
     /** When the leader first found a change that it could complete. Null if it has found none. */
     private @Nullable Long completableSinceNanos;
@@ -67,12 +74,23 @@ public final class GroupAdoption implements Component {
         }
         reportByNodeId.put(sender.getId(), message.getGroupReport());
         reportNanosByNodeId.put(sender.getId(), context.loop().nanoTime());
-        if (canPropose.getAsBoolean() && topology.getEpoch() > 0 && !isAppending) {
+        int groupCount = topology.getState().getGroupsCount();
+        if (groupCount <= MAX_UNPACED_GROUP_COUNT) {
             updateGroups();
+        } else if (!isUpdateScheduled) {
+            isUpdateScheduled = true;
+            context.loop()
+                    .schedule(Math.min(groupCount * UPDATE_INTERVAL_PER_GROUP_NANOS, MAX_REPORT_AGE_NANOS / 2), () -> {
+                        isUpdateScheduled = false;
+                        updateGroups();
+                    });
         }
     }
 
     private void updateGroups() {
+        if (!canPropose.getAsBoolean() || topology.getEpoch() == 0 || isAppending) {
+            return;
+        }
         List<Integer> groupIds = topology.getState().getGroupsList().stream()
                 .filter(group -> !topology.isGroupStarted(group.getId()) && hasReadQuorum(group))
                 .map(ReplicaGroup::getId)
