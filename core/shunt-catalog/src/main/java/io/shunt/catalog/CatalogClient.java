@@ -14,6 +14,7 @@ import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.protocol.CatalogGateway;
 import io.shunt.protocol.DeltaSource;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.auth.TokenLease;
@@ -27,6 +28,8 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ForwardedReply;
+import io.shunt.protocol.wire.PinReply;
+import io.shunt.protocol.wire.PinScope;
 import io.shunt.protocol.wire.RecallJobChange;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
@@ -76,7 +79,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         blobs = new BlobTransfers(context.loop());
         exchange = new TopologyExchange(context.loop());
         tokenLease = new TokenLease(context.loop());
-        relay = new PinRelay(context, onPinned -> requireNonNull(relayedPinner).startRound(onPinned));
+        relay = new PinRelay(context, listener -> requireNonNull(relayedPinner).startRound(listener));
     }
 
     public TokenLease getTokenLease() {
@@ -95,6 +98,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
             forwarder = new RequestForwarder(context, pinner, blobs, CatalogMessages.getReplicaIds(topology));
             relayedPinner = new RelayedPinner(context, pinner);
         }
+        relay.onTopology(topology);
         requireNonNull(relayedPinner).onTopology(topology);
         requireNonNull(forwarder).setReplicaIds(CatalogMessages.getReplicaIds(topology));
     }
@@ -105,11 +109,18 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
-    public Cancellable requestPin(Consumer<Pin> onPinned) {
+    public Cancellable requestPin(PinListener listener) {
+        return startRound(new PinListener() {
+            @Override
+            public void onPinned(Pin pin) {
+                hasPinnedSinceRefresh = true;
+                listener.onPinned(pin);
+            }
 
-        return startRound(pin -> {
-            hasPinnedSinceRefresh = true;
-            onPinned.accept(pin);
+            @Override
+            public void onPartialPin(Pin pin, PinScope scope) {
+                listener.onPartialPin(pin, scope);
+            }
         });
     }
 
@@ -174,17 +185,24 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
             case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
-            case PIN_REPLY ->
-                exchange.resolvePinReply(
-                        sender,
-                        message.getPinReply(),
-                        getStableTopology(),
-                        reply -> requireNonNull(relayedPinner).onReply(sender, reply));
+            case PIN_REPLY -> onPinReply(sender, message.getPinReply());
             case FORWARDED_REPLY -> onForwardedReply(sender, message.getForwardedReply());
             default -> {
                 blobs.onMessage(sender, message);
                 exchange.onMessage(sender, message);
             }
+        }
+    }
+
+    private void onPinReply(Peer sender, PinReply reply) {
+        RelayedPinner receiver = requireNonNull(relayedPinner);
+        boolean isPartial = reply.getScope() != PinScope.PIN_SCOPE_ALL;
+        if (isPartial || reply.getPosition().getEpoch() > getStableTopology().getEpoch()) {
+            receiver.onUnresolvedReply(sender, reply);
+        }
+        if (!isPartial) {
+            exchange.resolvePinReply(
+                    sender, reply, getStableTopology(), resolved -> receiver.onReply(sender, resolved));
         }
     }
 
@@ -258,11 +276,21 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         hasBeenReady = true;
     }
 
-    private Cancellable startRound(Consumer<Pin> onPinned) {
+    private Cancellable startRound(PinListener listener) {
         long startNanos = context.loop().nanoTime();
-        return relay.startRound(pin -> {
-            tokenLease.renew(pin.topology(), startNanos);
-            onPinned.accept(pin);
+        return relay.startRound(new PinListener() {
+            @Override
+            public void onPinned(Pin pin) {
+                tokenLease.renew(pin.topology(), startNanos);
+                listener.onPinned(pin);
+            }
+
+            @Override
+            public void onPartialPin(Pin pin, PinScope scope) {
+                // The tokens are in every scope.
+                tokenLease.renew(pin.topology(), startNanos);
+                listener.onPartialPin(pin, scope);
+            }
         });
     }
 

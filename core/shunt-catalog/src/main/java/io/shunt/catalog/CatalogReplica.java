@@ -10,6 +10,7 @@ import io.shunt.catalog.distribution.VersionServer;
 import io.shunt.catalog.distribution.WorkerRelay;
 import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.pin.EpochRequirements;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.proposal.ProposalScheduler;
@@ -66,6 +67,7 @@ public final class CatalogReplica implements Component {
 
     private final Subscribers subscribers;
     private final TopologyExchange exchange;
+    private final EpochRequirements requirements = new EpochRequirements();
     private final LongAdder pinCounter;
 
     /** The maximum of the applied state and of what coordinators wrote back. */
@@ -155,6 +157,7 @@ public final class CatalogReplica implements Component {
             known = Positions.withTopology(known, topology);
         }
         exchange.addTopology(known.topology().getState());
+        requirements.updateRequiredEpochs(known.topology().getState());
         activator.onTopology(topology);
         replica.lostState().onTopology(topology);
         replica.divergence().setReplicaIds(CatalogMessages.getReplicaIds(topology));
@@ -296,10 +299,13 @@ public final class CatalogReplica implements Component {
         }
     }
 
-    /** A write-back of an epoch that this replica lacks is answered once it has that topology. */
+    /** A write-back of an epoch that this replica lacks is answered once it has that topology, and for partial pins at once too. */
     private void onPinRequest(Peer coordinator, PinRequest request) {
         if ((isCurrent || isCrossingSeal)
                 && request.getPosition().getEpoch() > known.topology().getEpoch()) {
+            if (request.getAcceptsPartialPin() && known.ruleVersion() >= minPinnedVersion) {
+                sendPinReply(coordinator, request);
+            }
             exchange.resolveEpoch(
                     coordinator,
                     request.getPosition(),
@@ -317,11 +323,16 @@ public final class CatalogReplica implements Component {
             return;
         }
         pinCounter.increment();
-        CatalogPosition position = request.getPosition();
-        learn(position);
+        learn(request.getPosition());
+        sendPinReply(coordinator, request);
+    }
+
+    private void sendPinReply(Peer coordinator, PinRequest request) {
         PinReply.Builder reply = PinReply.newBuilder()
                 .setAddressHash(addressHash)
-                .setPosition(Positions.encode(known, position.getActiveVersion()))
+                .setPosition(Positions.encode(known, request.getPosition().getActiveVersion()))
+                .setRequiredEpochs(
+                        requirements.updateRequiredEpochs(known.topology().getState()))
                 .setSequence(request.getSequence());
         CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
     }

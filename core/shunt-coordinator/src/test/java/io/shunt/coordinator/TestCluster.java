@@ -11,6 +11,7 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.RuleVersions;
@@ -346,7 +347,7 @@ final class TestCluster {
             }
 
             @Override
-            public Cancellable requestPin(Consumer<Pin> onPinned) {
+            public Cancellable requestPin(PinListener listener) {
                 return loop.schedule(pinDelayNanos, () -> {
                     pinRoundCount++;
 
@@ -356,7 +357,7 @@ final class TestCluster {
                             pinnedTopology = topology;
                             coordinator.onTopology(topology);
                         }
-                        onPinned.accept(new Pin(
+                        listener.onPinned(new Pin(
                                 activeVersion,
                                 ByteString.copyFromUtf8("hash-" + activeVersion),
                                 matchingVersion,

@@ -2,16 +2,15 @@ package io.shunt.protocol;
 
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.runtime.Cancellable;
-import java.util.function.Consumer;
 
 /** Reads the active rule version from a majority of catalog replicas. Only the event loop calls it. */
 public interface VersionPinner {
     /**
-     * Starts a round now; the caller paces the rounds. The callback runs at most once and never within this call, with
+     * Starts a round now; the caller paces the rounds. The listener is never called within this call, and gets
      * a version that satisfies P3 and P4 for every query that arrived before this call. The pinner retries until the
      * round succeeds or is cancelled.
      */
-    Cancellable requestPin(Consumer<Pin> onPinned);
+    Cancellable requestPin(PinListener listener);
 
     /** Returns {@link TokenLease#isValid}. Without a lease, a request must store nothing before its pin. */
     boolean hasTokenLease();

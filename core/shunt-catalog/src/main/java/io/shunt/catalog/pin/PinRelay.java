@@ -4,20 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogMessage;
-import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
+import io.shunt.protocol.wire.PinScope;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -29,32 +31,42 @@ public final class PinRelay {
     static final long MIN_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
     /** Further requests wait, which bounds the memory during an outage. */
-    private static final int MAX_RUNNING_ROUND_COUNT = 16;
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 16;
+
+    /** Includes the rounds that have given a partial pin. */
+    private static final int MAX_RUNNING_ROUND_COUNT = 256;
 
     private final EventLoop loop;
-    private final Function<Consumer<Pin>, Cancellable> startUpstreamRound;
+    private final Function<PinListener, Cancellable> startUpstreamRound;
+    private final EpochRequirements requirements = new EpochRequirements();
     private final LongAdder requestCounter;
     private Map<Peer, PinRequest> requestByPeer = new LinkedHashMap<>();
-    private Deque<Consumer<Pin>> ownCallbacks = new ArrayDeque<>();
+    private Deque<PinListener> ownListeners = new ArrayDeque<>();
     private long nextRoundNanos;
     private int runningRoundCount;
+    private int unansweredRoundCount;
     private boolean isRoundScheduled;
 
-    public PinRelay(NodeContext context, Function<Consumer<Pin>, Cancellable> startUpstreamRound) {
+    public PinRelay(NodeContext context, Function<PinListener, Cancellable> startUpstreamRound) {
         this.startUpstreamRound = startUpstreamRound;
         loop = context.loop();
         requestCounter = context.metrics().getCounter("pin_relay_requests_total");
     }
 
     /** Starts a round of this coordinator's own at once, unless it can share one that is already scheduled. */
-    public Cancellable startRound(Consumer<Pin> onPinned) {
+    public Cancellable startRound(PinListener listener) {
         if (!isRoundScheduled) {
             nextRoundNanos = loop.nanoTime() + MIN_ROUND_INTERVAL_NANOS;
-            return startUpstreamRound.apply(onPinned);
+            return startUpstreamRound.apply(listener);
         }
-        Deque<Consumer<Pin>> callbacks = ownCallbacks;
-        callbacks.add(onPinned);
-        return () -> callbacks.remove(onPinned);
+        Deque<PinListener> listeners = ownListeners;
+        listeners.add(listener);
+        return () -> listeners.remove(listener);
+    }
+
+    /** Takes each topology that this coordinator has pinned. */
+    public void onTopology(Topology topology) {
+        requirements.updateRequiredEpochs(topology.getState());
     }
 
     public void onRequest(Peer sender, PinRequest request) {
@@ -69,34 +81,75 @@ public final class PinRelay {
     }
 
     private void scheduleRound() {
-        if (!isRoundScheduled && !requestByPeer.isEmpty() && runningRoundCount < MAX_RUNNING_ROUND_COUNT) {
+        if (!isRoundScheduled
+                && !requestByPeer.isEmpty()
+                && unansweredRoundCount < MAX_UNANSWERED_ROUND_COUNT
+                && runningRoundCount < MAX_RUNNING_ROUND_COUNT) {
             isRoundScheduled = true;
             loop.schedule(Math.max(0, nextRoundNanos - loop.nanoTime()), this::startSharedRound);
         }
     }
 
     private void startSharedRound() {
-        Map<Peer, PinRequest> requests = requestByPeer;
-        Deque<Consumer<Pin>> callbacks = ownCallbacks;
+        var round = new SharedRound(requestByPeer, ownListeners);
         requestByPeer = new LinkedHashMap<>();
-        ownCallbacks = new ArrayDeque<>();
+        ownListeners = new ArrayDeque<>();
         isRoundScheduled = false;
         runningRoundCount++;
-        startRound(pin -> {
-            runningRoundCount--;
-            requests.forEach((peer, request) -> sendReply(peer, request, pin));
-            scheduleRound();
-            while (!callbacks.isEmpty()) {
-                callbacks.remove().accept(pin);
-            }
-        });
+        unansweredRoundCount++;
+        startRound(round);
     }
 
-    private static void sendReply(Peer peer, PinRequest request, Pin pin) {
-        CatalogPosition known = request.getPosition();
+    private final class SharedRound implements PinListener {
+        private final Map<Peer, PinRequest> requests;
+        private final Deque<PinListener> listeners;
+        private boolean isAnswered;
+
+        SharedRound(Map<Peer, PinRequest> requests, Deque<PinListener> listeners) {
+            this.requests = requests;
+            this.listeners = listeners;
+        }
+
+        @Override
+        public void onPinned(Pin pin) {
+            runningRoundCount--;
+            answerRequests(pin, PinScope.PIN_SCOPE_ALL);
+            while (!listeners.isEmpty()) {
+                listeners.remove().onPinned(pin);
+            }
+        }
+
+        @Override
+        public void onPartialPin(Pin pin, PinScope scope) {
+            answerRequests(pin, scope);
+            // A listener may cancel another.
+            for (PinListener listener : List.copyOf(listeners)) {
+                if (listeners.contains(listener)) {
+                    listener.onPartialPin(pin, scope);
+                }
+            }
+        }
+
+        private void answerRequests(Pin pin, PinScope scope) {
+            unansweredRoundCount -= isAnswered ? 0 : 1;
+            isAnswered = true;
+            requests.forEach((peer, request) -> {
+                // A coordinator of 0.4.0 would take a partial pin for the end of its round.
+                if (scope == PinScope.PIN_SCOPE_ALL || request.getAcceptsPartialPin()) {
+                    sendReply(peer, request, pin, scope);
+                }
+            });
+            scheduleRound();
+        }
+    }
+
+    private void sendReply(Peer peer, PinRequest request, Pin pin, PinScope scope) {
         PinReply.Builder reply = PinReply.newBuilder()
                 .setSequence(request.getSequence())
-                .setPosition(Positions.encode(pin, known.getActiveVersion()));
+                .setPosition(Positions.encode(pin, request.getPosition().getActiveVersion()))
+                .setRequiredEpochs(
+                        requirements.updateRequiredEpochs(pin.topology().getState()))
+                .setScope(scope);
         CatalogMessages.send(peer, CatalogMessage.newBuilder().setPinReply(reply));
     }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
+import io.shunt.protocol.PinScopes;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -14,6 +16,8 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
+import io.shunt.protocol.wire.PinScope;
+import io.shunt.protocol.wire.RequiredEpochs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the active version and the topology as a quorum register with write-back, which needs neither the leader nor a
  * clock. A round takes the maximum of a majority's replies, and ends when a majority is known to report at least that.
  * A replica that reports less is told the maximum, which is safe because it is committed. See models/pin.pml.
+ * While it fetches or writes back a topology, a round gives a partial pin if a majority requires no more than it has.
  */
 public final class QuorumPinner {
     /** An older round also asks the replicas that have answered it, which may know new addresses of the others. */
@@ -55,6 +60,12 @@ public final class QuorumPinner {
     /** The maximum that a majority reported. */
     private Pin stable;
 
+    /** The maximum that any replica reported, whether or not its topology has arrived. */
+    private long reportedEpoch;
+
+    /** The epoch of {@link #highest} at the last change of the replicas or their addresses. */
+    private long replicasEpoch;
+
     private boolean hasSeenOtherCatalog;
 
     private static final class Replica {
@@ -66,6 +77,12 @@ public final class QuorumPinner {
         long version;
         long epoch;
 
+        /** The maxima of all replies, including those that wait for their topology. */
+        long reportedSequence;
+
+        long reportedVersion;
+        RequiredEpochs requiredEpochs = RequiredEpochs.getDefaultInstance();
+
         Replica(Peer peer) {
             this.peer = peer;
         }
@@ -74,15 +91,17 @@ public final class QuorumPinner {
     private final class Round implements Cancellable {
         private final long roundSequence = ++sequence;
         private final long startNanos = loop.nanoTime();
-        private final Consumer<Pin> onPinned;
+        private final PinListener listener;
         private Cancellable timer = () -> {};
         private int retryCount;
 
         /** Present once a majority has answered. */
         private @Nullable Pin target;
 
-        private Round(Consumer<Pin> onPinned) {
-            this.onPinned = onPinned;
+        private @Nullable PinScope servedScope;
+
+        private Round(PinListener listener) {
+            this.listener = listener;
         }
 
         @Override
@@ -118,13 +137,12 @@ public final class QuorumPinner {
         sequence = earlier.sequence;
     }
 
-    public Cancellable startRound(Consumer<Pin> onPinned) {
-        return startRound(majority, onPinned);
+    public Cancellable startRound(PinListener listener) {
+        return startRound(majority, listener);
     }
 
-    private Round startRound(int minReplicaCount, Consumer<Pin> onPinned) {
-
-        Round round = new Round(onPinned);
+    private Round startRound(int minReplicaCount, PinListener listener) {
+        Round round = new Round(listener);
         rounds.add(round);
 
         replicas.stream().limit(minReplicaCount).forEach(this::ask);
@@ -133,9 +151,9 @@ public final class QuorumPinner {
     }
 
     /** Establishes {@code position} on a majority. It asks every replica, so that a slow one delays no acknowledgement. */
-    public Cancellable startWriteBack(CatalogPosition position, Consumer<Pin> onPinned) {
+    public Cancellable startWriteBack(CatalogPosition position, PinListener listener) {
         raise(position);
-        return startRound(replicas.size(), onPinned);
+        return startRound(replicas.size(), listener);
     }
 
     /** Makes later rounds establish {@code position}, which a replica has applied, on a majority. */
@@ -178,8 +196,70 @@ public final class QuorumPinner {
             replica.answeredSequence = Math.max(replica.answeredSequence, reply.getSequence());
             replica.version = Math.max(replica.version, position.getActiveVersion());
             replica.epoch = Math.max(replica.epoch, position.getEpoch());
+            recordReport(replica, reply);
             advanceRounds();
+            servePartialPins();
         }
+    }
+
+    /** Takes a reply whose topology is still to be fetched. */
+    void onUnresolvedReply(Peer sender, PinReply reply) {
+        Replica replica = findReplica(sender);
+        if (replica != null
+                && Positions.isSameCatalog(highest.topology(), reply.getPosition())
+                && reply.getAddressHash() == replica.addressHash) {
+            recordReport(replica, reply);
+            servePartialPins();
+        }
+    }
+
+    private void recordReport(Replica replica, PinReply reply) {
+        reportedEpoch = Math.max(reportedEpoch, reply.getPosition().getEpoch());
+        replica.reportedSequence = Math.max(replica.reportedSequence, reply.getSequence());
+        replica.reportedVersion =
+                Math.max(replica.reportedVersion, reply.getPosition().getActiveVersion());
+        RequiredEpochs required = EpochRequirements.readRequiredEpochs(reply);
+        if (!required.equals(replica.requiredEpochs)) {
+            replica.requiredEpochs = RequiredEpochs.newBuilder()
+                    .setScreenEpoch(Math.max(required.getScreenEpoch(), replica.requiredEpochs.getScreenEpoch()))
+                    .setSweepEpoch(Math.max(required.getSweepEpoch(), replica.requiredEpochs.getSweepEpoch()))
+                    .build();
+        }
+    }
+
+    /** The stable pin needs no write-back. The majority must be one of its own replicas. */
+    private void servePartialPins() {
+        long stableEpoch = stable.topology().getEpoch();
+        if (reportedEpoch <= stableEpoch || stableEpoch < replicasEpoch) {
+            return;
+        }
+        // A listener may start or cancel other rounds.
+        for (Round round : List.copyOf(rounds)) {
+            PinScope scope = findPartialScope(round);
+            if (scope != null
+                    && (round.servedScope == null || !PinScopes.covers(round.servedScope, scope))
+                    && rounds.contains(round)) {
+                round.servedScope = scope;
+                round.listener.onPartialPin(stable, scope);
+            }
+        }
+    }
+
+    private @Nullable PinScope findPartialScope(Round round) {
+        int screenCount = 0;
+        int sweepCount = 0;
+        for (Replica replica : replicas) {
+            if (replica.reportedSequence >= round.roundSequence && replica.reportedVersion <= stable.ruleVersion()) {
+                PinScope scope = EpochRequirements.findPartialScope(
+                        replica.requiredEpochs, stable.topology().getEpoch());
+                screenCount += scope == null ? 0 : 1;
+                sweepCount += scope == PinScope.PIN_SCOPE_SWEEPS ? 1 : 0;
+            }
+        }
+        if (sweepCount >= majority) {
+            return PinScope.PIN_SCOPE_SWEEPS;
+        }
+        return screenCount >= majority ? PinScope.PIN_SCOPE_SCREENS : null;
     }
 
     public void onDisconnect(Peer peer) {
@@ -203,7 +283,7 @@ public final class QuorumPinner {
                 round = rounds.peek()) {
             round.cancel();
             raiseStable(round.target);
-            round.onPinned.accept(stable);
+            round.listener.onPinned(stable);
         }
     }
 
@@ -264,8 +344,10 @@ public final class QuorumPinner {
         }
         replica.askedSequence = sequence;
         replica.askedNanos = loop.nanoTime();
-        PinRequest.Builder request =
-                PinRequest.newBuilder().setSequence(sequence).setPosition(Positions.encode(highest, replica.version));
+        PinRequest.Builder request = PinRequest.newBuilder()
+                .setSequence(sequence)
+                .setAcceptsPartialPin(true)
+                .setPosition(Positions.encode(highest, replica.version));
         CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
     }
 
@@ -286,6 +368,7 @@ public final class QuorumPinner {
         }
         majority = replicas.size() / 2 + 1;
         if (hasChanged) {
+            replicasEpoch = highest.topology().getEpoch();
             rounds.stream().filter(round -> round.target != null).forEach(round -> round.target = highest);
         }
 
@@ -295,6 +378,8 @@ public final class QuorumPinner {
                 context.network().setAddress(replica.peer.getId(), address);
                 replica.addressHash = address.hashCode();
                 replica.answeredSequence = 0;
+                replica.reportedSequence = 0;
+                replicasEpoch = highest.topology().getEpoch();
             }
         }
     }

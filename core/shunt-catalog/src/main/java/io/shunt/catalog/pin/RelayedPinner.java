@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
+import io.shunt.protocol.PinScopes;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
@@ -14,11 +16,12 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.PinRequest;
+import io.shunt.protocol.wire.PinScope;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pins through a {@link PinRelay} on the level above in the {@link PinTree}. A late round moves to the next relay, and
@@ -48,7 +51,20 @@ public final class RelayedPinner {
     private Cancellable hedgeTimer = () -> {};
     private boolean hasDirectRound;
 
-    private record Round(long sequence, long startNanos, Consumer<Pin> onPinned) {}
+    private static final class Round {
+        final long sequence;
+        final long startNanos;
+        final PinListener listener;
+
+        @Nullable
+        PinScope servedScope;
+
+        Round(long sequence, long startNanos, PinListener listener) {
+            this.sequence = sequence;
+            this.startNanos = startNanos;
+            this.listener = listener;
+        }
+    }
 
     public RelayedPinner(NodeContext context, QuorumPinner quorumPinner) {
         this.context = context;
@@ -75,15 +91,15 @@ public final class RelayedPinner {
         relays.forEach(this::sendRequest);
     }
 
-    public Cancellable startRound(Consumer<Pin> onPinned) {
+    public Cancellable startRound(PinListener listener) {
         if (relays.isEmpty()) {
-            return quorumPinner.startRound(onPinned);
+            return quorumPinner.startRound(listener);
         }
-        Round round = new Round(++sequence, loop.nanoTime(), onPinned);
+        Round round = new Round(++sequence, loop.nanoTime(), listener);
         rounds.add(round);
         sendRequest(relays.get(relayIndex));
-        if (relayIndex > 0 && round.startNanos() - probedNanos >= PROBE_INTERVAL_NANOS) {
-            probedNanos = round.startNanos();
+        if (relayIndex > 0 && round.startNanos - probedNanos >= PROBE_INTERVAL_NANOS) {
+            probedNanos = round.startNanos;
             probeSequence = sequence;
             sendRequest(relays.getFirst());
         }
@@ -101,9 +117,9 @@ public final class RelayedPinner {
             quorumPinner.onReply(sender, reply);
         } else if (quorumPinner.adoptPinned(reply.getPosition())) {
             silentRelayCount = 0;
-            boolean isFirstAnswer = !rounds.isEmpty() && rounds.getFirst().sequence() <= reply.getSequence();
+            boolean isFirstAnswer = !rounds.isEmpty() && rounds.getFirst().sequence <= reply.getSequence();
             if (isFirstAnswer) {
-                hedgeDelay.recordLatency(loop.nanoTime() - rounds.getFirst().startNanos());
+                hedgeDelay.recordLatency(loop.nanoTime() - rounds.getFirst().startNanos);
                 // A relay that was only late is better than its substitute, which may be down.
                 relayIndex = senderIndex;
             }
@@ -116,10 +132,42 @@ public final class RelayedPinner {
         }
     }
 
+    /** Takes a reply that is partial, or whose topology is still to be fetched. */
+    public void onUnresolvedReply(Peer sender, PinReply reply) {
+        if (!relays.contains(sender)) {
+            quorumPinner.onUnresolvedReply(sender, reply);
+            return;
+        }
+        Topology topology = quorumPinner.getStablePin().topology();
+        PinScope scope =
+                EpochRequirements.findPartialScope(EpochRequirements.readRequiredEpochs(reply), topology.getEpoch());
+        // The relay's rule version is on a majority, and the position has no topology.
+        if (scope != null && topology.getEpoch() > 0 && quorumPinner.adoptPinned(reply.getPosition())) {
+            silentRelayCount = 0;
+            servePartialPins(
+                    reply.getSequence(),
+                    quorumPinner.getStablePin(),
+                    PinScopes.covers(reply.getScope(), scope) ? scope : reply.getScope());
+        }
+    }
+
+    private void servePartialPins(long lastSequence, Pin pin, PinScope scope) {
+        // A listener may start or cancel other rounds.
+        for (Round round : List.copyOf(rounds)) {
+            if (round.sequence <= lastSequence
+                    && (round.servedScope == null || !PinScopes.covers(round.servedScope, scope))
+                    && rounds.contains(round)) {
+                round.servedScope = scope;
+                round.listener.onPartialPin(pin, scope);
+            }
+        }
+        superviseRounds();
+    }
+
     private void finishRounds(long lastSequence, Pin pin) {
         // A callback may start or cancel other rounds.
-        while (!rounds.isEmpty() && rounds.getFirst().sequence() <= lastSequence) {
-            rounds.remove().onPinned().accept(pin);
+        while (!rounds.isEmpty() && rounds.getFirst().sequence <= lastSequence) {
+            rounds.remove().listener.onPinned(pin);
         }
         superviseRounds();
     }
@@ -139,8 +187,14 @@ public final class RelayedPinner {
                 finishRounds(lastSequence, pin);
             });
         }
-        long dueNanos = Math.max(rounds.getFirst().startNanos(), hedgedNanos)
-                + (needsDirectRound ? HedgeDelay.MAX_RETRY_DELAY_NANOS : hedgeDelay.getDelayNanos());
+        // A relay that has given a partial pin is working, and the others wait for the same topology.
+        long dueNanos = Math.max(rounds.getFirst().startNanos, hedgedNanos) + HedgeDelay.MAX_RETRY_DELAY_NANOS;
+        for (Round round : rounds) {
+            if (round.servedScope == null && !needsDirectRound) {
+                dueNanos = Math.min(dueNanos, Math.max(round.startNanos, hedgedNanos) + hedgeDelay.getDelayNanos());
+                break;
+            }
+        }
         hedgeTimer = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), this::hedgeRounds);
     }
 
@@ -160,6 +214,7 @@ public final class RelayedPinner {
         if (relay.isWritable()) {
             PinRequest.Builder request = PinRequest.newBuilder()
                     .setSequence(sequence)
+                    .setAcceptsPartialPin(true)
                     .setPosition(Positions.encode(quorumPinner.getStablePin(), Long.MAX_VALUE));
             CatalogMessages.send(relay, CatalogMessage.newBuilder().setPinRequest(request));
         }

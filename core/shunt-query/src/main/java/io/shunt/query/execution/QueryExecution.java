@@ -11,6 +11,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.PinScope;
 import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.QueryTrace;
 import io.shunt.protocol.wire.Request;
@@ -143,7 +144,8 @@ public abstract class QueryExecution implements EndedQuery {
     /** Passes the next pin to {@code step}, unless the catalog has no rule version. */
     public final void requestPin(PinRounds pins, Consumer<Pin> step) {
         pinRequest.cancel();
-        pinRequest = pins.add(new PinReceiver(step));
+        pinRequest = pins.add(
+                isSweep() || isPart() ? PinScope.PIN_SCOPE_SWEEPS : PinScope.PIN_SCOPE_SCREENS, new PinReceiver(step));
     }
 
     private final class PinReceiver implements Consumer<Pin> {

@@ -6,21 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.PinScope;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PinRoundsTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
-    private final List<Consumer<Pin>> sentRounds = new ArrayList<>();
+    private final List<PinListener> sentRounds = new ArrayList<>();
     private final List<String> events = new ArrayList<>();
     private final PinRounds rounds = new PinRounds(
             new VersionPinner() {
@@ -30,8 +31,8 @@ class PinRoundsTest {
                 }
 
                 @Override
-                public Cancellable requestPin(Consumer<Pin> onPinned) {
-                    sentRounds.add(onPinned);
+                public Cancellable requestPin(PinListener listener) {
+                    sentRounds.add(listener);
                     return () -> {};
                 }
             },
@@ -49,6 +50,38 @@ class PinRoundsTest {
 
         assertThat(sentRounds).hasSize(1);
         assertThat(events).containsExactly("topology", "first=7", "second=7");
+    }
+
+    @Test
+    void givesAPartialPinOnlyToTheCallersOfItsScope() {
+        for (PinScope scope : List.of(PinScope.PIN_SCOPE_ALL, PinScope.PIN_SCOPE_SWEEPS, PinScope.PIN_SCOPE_SCREENS)) {
+            rounds.add(scope, _ -> events.add(scope.name()));
+        }
+        rounds.flush();
+        rounds.add(PinScope.PIN_SCOPE_SCREENS, _ -> events.add("late"));
+        rounds.flush();
+
+        sentRounds.getFirst().onPartialPin(createPin(7), PinScope.PIN_SCOPE_SCREENS);
+        sentRounds.getFirst().onPartialPin(createPin(7), PinScope.PIN_SCOPE_SWEEPS);
+        answerRound(0, 7);
+
+        assertThat(events)
+                .containsExactly(
+                        "topology", "PIN_SCOPE_SCREENS", "topology", "PIN_SCOPE_SWEEPS", "topology", "PIN_SCOPE_ALL");
+    }
+
+    @Test
+    void startsFurtherRoundsWhileEarlierOnesWaitForATopology() {
+        for (int index = 0; index < 50; index++) {
+            startRound("waiting");
+            scheduler.runFor(Duration.ofMillis(5));
+            sentRounds.get(index).onPartialPin(createPin(7), PinScope.PIN_SCOPE_SCREENS);
+        }
+        assertThat(rounds.getWaitNanos(loop.nanoTime())).isZero();
+
+        answerRound(49, 7);
+
+        assertThat(events).filteredOn("waiting=7"::equals).hasSize(50);
     }
 
     @Test
@@ -101,6 +134,10 @@ class PinRoundsTest {
     }
 
     private void answerRound(int index, long version) {
-        sentRounds.get(index).accept(new Pin(version, ByteString.EMPTY, 4, createTopology(1, 1, 1)));
+        sentRounds.get(index).onPinned(createPin(version));
+    }
+
+    private static Pin createPin(long version) {
+        return new Pin(version, ByteString.EMPTY, 4, createTopology(1, 1, 1));
     }
 }

@@ -43,7 +43,7 @@ public final class PartSubscription extends QueryExecution {
             recordPinned();
             registry.subscribe(this, nowNanos);
         } else {
-            // The root's pin is older than this one, so this one has at least the root's topology.
+            // The root's pin is older than this one, so this one has at least the root's groups and members.
             requestPin(pins, _ -> registry.subscribe(this, nanoTime()));
         }
     }
