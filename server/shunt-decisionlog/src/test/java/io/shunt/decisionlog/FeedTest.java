@@ -44,6 +44,15 @@ class FeedTest {
     }
 
     @Test
+    void coordinatorWithoutAPinnedTopologyGivesNoEmptyPage() {
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.startCoordinator(/* hasPinned= */ false);
+
+        assertThat(listParcels(cluster.readPage(FROM_START).decisions())).containsExactly("P");
+    }
+
+    @Test
     void hasARecordThatAnyOneReplicaMissed() {
         for (int index = 0; index < 4; index++) {
             Cancellable partition =

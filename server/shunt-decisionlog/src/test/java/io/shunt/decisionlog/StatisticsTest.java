@@ -155,6 +155,16 @@ class StatisticsTest {
         assertThatThrownBy(() -> cluster.getStatistics(null, null)).hasMessageContaining("finalize-upgrade");
     }
 
+    @Test
+    void isAnsweredByACoordinatorWithoutAPinnedTopology() {
+        recordScans(QueryType.SCREEN, BANNED, cluster.createScan(0, "P"));
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.startCoordinator(/* hasPinned= */ false);
+
+        assertThat(cluster.getStatistics(null, null))
+                .isEqualTo(new RuleStatistics(Map.of("ban", 1L), Map.of("trial", 1L), false, List.of()));
+    }
+
     private void setClusterVersion(int version) {
         cluster.publishTopology(cluster.topology.getState().toBuilder()
                 .setEpoch(cluster.topology.getEpoch() + 1)

@@ -137,6 +137,11 @@ final class TestCluster {
 
     /** Ends any running process as in a crash. */
     TestCluster startCoordinator() {
+        return startCoordinator(/* hasPinned= */ true);
+    }
+
+    /** Without {@code hasPinned}, the history service gets its first topology with its first pin. */
+    TestCluster startCoordinator(boolean hasPinned) {
         if (coordinator != null) {
             coordinator.crash();
         }
@@ -164,9 +169,14 @@ final class TestCluster {
                 new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000),
                 writer,
                 clock,
-                pinner);
+                onPinned -> pinner.pinTopology(() -> {
+                    history.onTopology(topology);
+                    onPinned.run();
+                }));
         components = List.of(writer, log, history);
-        coordinator.start(topology, writer, clock, log, history);
+        List.of(writer, log).forEach(component -> component.onTopology(topology));
+        coordinator.start(
+                hasPinned ? topology : new Topology(topology.getState().toBuilder().clearEpoch().build()), writer, clock, log, history);
         runFor(Duration.ofMillis(10));
         ruleVersion = SNAPSHOT.ruleVersion();
         return this;

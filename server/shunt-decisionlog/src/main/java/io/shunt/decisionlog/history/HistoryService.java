@@ -104,6 +104,27 @@ public final class HistoryService implements Component, AdminHandler {
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
         long deadlineNanos = loop.nanoTime() + timeoutNanos - Math.min(timeoutNanos / 8, MILLISECONDS.toNanos(500));
+        // A coordinator that has just started has no topology, and any may not know yet that the upgrade is finalized.
+        boolean needsPin = request.hasFeed()
+                ? topology.getEpoch() == 0
+                : request.hasStatistics() && !FeatureGate.V0_5.isOpen(topology.getState());
+        if (needsPin) {
+            pinTopology(
+                    deadlineNanos,
+                    () -> startRequest(request, grant, timeoutNanos, deadlineNanos, onResponse, onFailure),
+                    onFailure);
+        } else {
+            startRequest(request, grant, timeoutNanos, deadlineNanos, onResponse, onFailure);
+        }
+    }
+
+    private void startRequest(
+            AdminRequest request,
+            TokenGrant grant,
+            long timeoutNanos,
+            long deadlineNanos,
+            Consumer<AdminResponse> onResponse,
+            Consumer<Failure> onFailure) {
         try {
             switch (request.getKindCase()) {
                 case DECISIONS ->
