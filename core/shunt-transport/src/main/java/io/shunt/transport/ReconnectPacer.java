@@ -13,10 +13,13 @@ final class ReconnectPacer {
     /** Far below the handshake's timeout, which includes this delay. */
     private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
-    private static final long NODE_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+    private static final long NODE_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
 
     /** A client needs only some of the coordinators. */
     private static final long CLIENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** Delayed attempts start together, because one that wakes the loop by itself costs three times as much. */
+    private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
     private final long intervalNanos;
 
@@ -30,11 +33,11 @@ final class ReconnectPacer {
     /** Returns how long an attempt that is due at {@code nowNanos} must wait. */
     long reserveAttempt(long nowNanos) {
         backlogEndNanos = Math.max(backlogEndNanos, nowNanos);
-        long delayNanos = Math.max(0, backlogEndNanos - nowNanos - BURST_SIZE * intervalNanos);
-        if (delayNanos >= MAX_DELAY_NANOS) {
-            return MAX_DELAY_NANOS;
+        long delayNanos = Math.clamp(backlogEndNanos - nowNanos - BURST_SIZE * intervalNanos, 0, MAX_DELAY_NANOS);
+        if (delayNanos < MAX_DELAY_NANOS) {
+            backlogEndNanos += intervalNanos;
         }
-        backlogEndNanos += intervalNanos;
-        return delayNanos;
+        // Rounding down keeps the limit.
+        return Math.max(0, delayNanos - (nowNanos + delayNanos) % BATCH_INTERVAL_NANOS);
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.transport;
 
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,7 @@ class ReconnectPacerTest {
     @Test
     void delaysNoAttemptWhileARackIsDown() {
         for (int index = 0; index < 1_000; index++) {
-            assertThat(pacer.reserveAttempt(MILLISECONDS.toNanos(5L * index))).isZero();
+            assertThat(pacer.reserveAttempt(MILLISECONDS.toNanos(8L * index))).isZero();
         }
     }
 
@@ -24,8 +25,9 @@ class ReconnectPacerTest {
 
         assertThat(delayNanos)
                 .filteredOn(nanos -> nanos < MILLISECONDS.toNanos(100))
-                .hasSizeLessThan(45);
-        assertThat(delayNanos.getLast()).isEqualTo(SECONDS.toNanos(1));
+                .hasSizeLessThan(35);
+        assertThat(Set.copyOf(delayNanos)).hasSize(41);
+        assertThat(delayNanos.getLast()).isEqualTo(SECONDS.toNanos(2));
     }
 
     @Test
