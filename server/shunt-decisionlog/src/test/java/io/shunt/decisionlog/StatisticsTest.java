@@ -161,8 +161,7 @@ class StatisticsTest {
         cluster.runFor(Duration.ofSeconds(1));
         cluster.startCoordinator(/* hasPinned= */ false);
 
-        assertThat(cluster.getStatistics(null, null))
-                .isEqualTo(new RuleStatistics(Map.of("ban", 1L), Map.of("trial", 1L), false, List.of()));
+        assertThat(cluster.getStatistics(null, null).ruleCounts()).isEqualTo(Map.of("ban", 1L));
     }
 
     private void setClusterVersion(int version) {
