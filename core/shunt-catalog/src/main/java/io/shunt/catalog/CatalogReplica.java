@@ -157,7 +157,7 @@ public final class CatalogReplica implements Component {
             known = Positions.withTopology(known, topology);
         }
         exchange.addTopology(known.topology().getState());
-        requirements.updateRequiredEpochs(known.topology().getState());
+        requirements.setTopology(known.topology().getState());
         activator.onTopology(topology);
         replica.lostState().onTopology(topology);
         replica.divergence().setReplicaIds(CatalogMessages.getReplicaIds(topology));
@@ -303,7 +303,7 @@ public final class CatalogReplica implements Component {
     private void onPinRequest(Peer coordinator, PinRequest request) {
         if ((isCurrent || isCrossingSeal)
                 && request.getPosition().getEpoch() > known.topology().getEpoch()) {
-            if (request.getAcceptsPartialPin() && known.ruleVersion() >= minPinnedVersion) {
+            if (request.hasStableEpoch() && known.ruleVersion() >= minPinnedVersion) {
                 sendPinReply(coordinator, request);
             }
             exchange.resolveEpoch(
@@ -331,9 +331,8 @@ public final class CatalogReplica implements Component {
         PinReply.Builder reply = PinReply.newBuilder()
                 .setAddressHash(addressHash)
                 .setPosition(Positions.encode(known, request.getPosition().getActiveVersion()))
-                .setRequiredEpochs(
-                        requirements.updateRequiredEpochs(known.topology().getState()))
                 .setSequence(request.getSequence());
+        requirements.addRequiredEpochs(reply, request, known.topology().getState());
         CatalogMessages.send(coordinator, CatalogMessage.newBuilder().setPinReply(reply));
     }
 

@@ -8,11 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.PinListener;
 import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GroupConfiguration;
-import io.shunt.protocol.wire.PinReply;
-import io.shunt.protocol.wire.PinRequest;
 import io.shunt.protocol.wire.PinScope;
 import io.shunt.protocol.wire.RecallJobChange;
 import io.shunt.protocol.wire.RecallJobSpec;
@@ -38,7 +35,7 @@ class PartialPinTest {
     private static final String WRITER_ID = "coordinator-1";
     private static final TokenGrant CONTROLLER = TestCluster.createGrant("belt", TokenRole.CONTROLLER);
 
-    private final TestCluster cluster = new TestCluster(3, 0, 70, 1);
+    private TestCluster cluster = new TestCluster(3, 0, 70, 1);
     private Cancellable transferDelay = () -> {};
     private long initialEpoch;
 
@@ -73,7 +70,8 @@ class PartialPinTest {
                         .topology()
                         .getState()
                         .getGroups(0)
-                        .getEpoch()).isPositive();
+                        .getEpoch())
+                .isPositive();
     }
 
     @ParameterizedTest
@@ -130,27 +128,18 @@ class PartialPinTest {
     }
 
     @Test
-    void relaySendsNoPartialPinToACoordinatorOfRelease04() {
-        startRecallJob();
-        List<PinReply> replies = new ArrayList<>();
-        cluster.network.observe((_, receiver, envelope) -> {
-            if (receiver.equals(WRITER_ID)
-                    && envelope.getCatalog().getPinReply().getSequence() == Long.MAX_VALUE) {
-                replies.add(envelope.getCatalog().getPinReply());
-            }
-        });
-        cluster.getLoop(WRITER_ID)
-                .execute(() -> CatalogMessages.send(
-                        cluster.nodeById.get(WRITER_ID).getContext().network().getPeer(ROOT_ID),
-                        CatalogMessage.newBuilder()
-                                .setPinRequest(PinRequest.newBuilder().setSequence(Long.MAX_VALUE))));
-        cluster.scheduler.runFor(Duration.ofMillis(50));
-        assertThat(replies).isEmpty();
+    void relaysGiveNoPartialPinBeforeTheUpgradeIsFinalized() {
+        cluster = TestCluster.createUnfinalized(3, 0, 70);
+        startGroupAndDelayTransfers();
+        changeGroup();
+        List<PinScope> sentScopes = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) ->
+                sentScopes.add(envelope.getCatalog().getPinReply().getScope()));
 
-        transferDelay.cancel();
-        cluster.scheduler.runFor(Duration.ofMillis(50));
+        runRound(LEAF_ID);
 
-        assertThat(replies).extracting(PinReply::getScope).containsExactly(PIN_SCOPE_ALL);
+        assertThat(runRound(ROOT_ID)).containsOnlyKeys(PIN_SCOPE_SCREENS);
+        assertThat(sentScopes).containsOnly(PIN_SCOPE_ALL);
     }
 
     private void changeGroup() {

@@ -130,6 +130,10 @@ public final class TestCluster {
         return new TestCluster(replicaCount, workerCount, 2, 1, ProtocolVersions.RELEASE.minVersion());
     }
 
+    static TestCluster createUnfinalized(int replicaCount, int workerCount, int coordinatorCount) {
+        return new TestCluster(replicaCount, workerCount, coordinatorCount, 1, ProtocolVersions.V0_4);
+    }
+
     void finalizeUpgrade() {
         callSuccessfully(CatalogRequest.newBuilder()
                 .setFinalizeUpgrade(ProtocolVersions.RELEASE.maxVersion())

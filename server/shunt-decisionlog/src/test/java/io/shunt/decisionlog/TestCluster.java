@@ -176,7 +176,14 @@ final class TestCluster {
         components = List.of(writer, log, history);
         List.of(writer, log).forEach(component -> component.onTopology(topology));
         coordinator.start(
-                hasPinned ? topology : new Topology(topology.getState().toBuilder().clearEpoch().build()), writer, clock, log, history);
+                hasPinned
+                        ? topology
+                        : new Topology(
+                                topology.getState().toBuilder().clearEpoch().build()),
+                writer,
+                clock,
+                log,
+                history);
         runFor(Duration.ofMillis(10));
         ruleVersion = SNAPSHOT.ruleVersion();
         return this;

@@ -3,6 +3,7 @@ package io.shunt.catalog.pin;
 import io.shunt.protocol.PinScopes;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.PinReply;
+import io.shunt.protocol.wire.PinRequest;
 import io.shunt.protocol.wire.PinScope;
 import io.shunt.protocol.wire.RequiredEpochs;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,22 @@ public final class EpochRequirements {
     private ClusterState topology = ClusterState.getDefaultInstance();
     private RequiredEpochs requiredEpochs = RequiredEpochs.getDefaultInstance();
 
-    /** Returns the epochs for a reply that names {@code current}. A skipped epoch may have changed anything. */
-    public RequiredEpochs updateRequiredEpochs(ClusterState current) {
+    /** Completes a reply that names {@code current}, unless the sender of {@code request} has pinned that epoch. */
+    public void addRequiredEpochs(PinReply.Builder reply, PinRequest request, ClusterState current) {
+        long pinnedEpoch = request.hasStableEpoch()
+                ? request.getStableEpoch()
+                : request.getPosition().getEpoch();
+        if (pinnedEpoch < current.getEpoch()) {
+            setTopology(current);
+            reply.setRequiredEpochs(requiredEpochs);
+        }
+    }
+
+    /** A skipped epoch may have changed anything. */
+    public void setTopology(ClusterState current) {
         if (current.equals(topology)) {
             topology = current;
-            return requiredEpochs;
+            return;
         }
         long epoch = current.getEpoch();
         boolean keepsScreens = topology.getEpoch() > 0
@@ -28,10 +40,9 @@ public final class EpochRequirements {
                 .setSweepEpoch(keepsSweeps ? requiredEpochs.getSweepEpoch() : epoch)
                 .build();
         topology = current;
-        return requiredEpochs;
     }
 
-    /** A reply of 0.4.0 has none, and so requires its own epoch. */
+    /** A reply without them, as from 0.4.0, requires its own epoch. */
     static RequiredEpochs readRequiredEpochs(PinReply reply) {
         long epoch = reply.getPosition().getEpoch();
         return reply.hasRequiredEpochs()

@@ -3,6 +3,7 @@ package io.shunt.catalog.pin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.PinListener;
 import io.shunt.protocol.Topology;
@@ -66,7 +67,7 @@ public final class PinRelay {
 
     /** Takes each topology that this coordinator has pinned. */
     public void onTopology(Topology topology) {
-        requirements.updateRequiredEpochs(topology.getState());
+        requirements.setTopology(topology.getState());
     }
 
     public void onRequest(Peer sender, PinRequest request) {
@@ -133,12 +134,11 @@ public final class PinRelay {
         private void answerRequests(Pin pin, PinScope scope) {
             unansweredRoundCount -= isAnswered ? 0 : 1;
             isAnswered = true;
-            requests.forEach((peer, request) -> {
-                // A coordinator of 0.4.0 would take a partial pin for the end of its round.
-                if (scope == PinScope.PIN_SCOPE_ALL || request.getAcceptsPartialPin()) {
-                    sendReply(peer, request, pin, scope);
-                }
-            });
+            // A coordinator of 0.4.0 would take a partial pin for the end of its round.
+            if (scope == PinScope.PIN_SCOPE_ALL
+                    || FeatureGate.V0_5.isOpen(pin.topology().getState())) {
+                requests.forEach((peer, request) -> sendReply(peer, request, pin, scope));
+            }
             scheduleRound();
         }
     }
@@ -147,9 +147,8 @@ public final class PinRelay {
         PinReply.Builder reply = PinReply.newBuilder()
                 .setSequence(request.getSequence())
                 .setPosition(Positions.encode(pin, request.getPosition().getActiveVersion()))
-                .setRequiredEpochs(
-                        requirements.updateRequiredEpochs(pin.topology().getState()))
                 .setScope(scope);
+        requirements.addRequiredEpochs(reply, request, pin.topology().getState());
         CatalogMessages.send(peer, CatalogMessage.newBuilder().setPinReply(reply));
     }
 }

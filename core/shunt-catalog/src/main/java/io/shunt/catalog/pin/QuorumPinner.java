@@ -344,10 +344,11 @@ public final class QuorumPinner {
         }
         replica.askedSequence = sequence;
         replica.askedNanos = loop.nanoTime();
-        PinRequest.Builder request = PinRequest.newBuilder()
-                .setSequence(sequence)
-                .setAcceptsPartialPin(true)
-                .setPosition(Positions.encode(highest, replica.version));
+        PinRequest.Builder request =
+                PinRequest.newBuilder().setSequence(sequence).setPosition(Positions.encode(highest, replica.version));
+        if (stable.topology().getEpoch() < highest.topology().getEpoch()) {
+            request.setStableEpoch(stable.topology().getEpoch());
+        }
         CatalogMessages.send(replica.peer, CatalogMessage.newBuilder().setPinRequest(request));
     }
 

@@ -214,7 +214,6 @@ public final class RelayedPinner {
         if (relay.isWritable()) {
             PinRequest.Builder request = PinRequest.newBuilder()
                     .setSequence(sequence)
-                    .setAcceptsPartialPin(true)
                     .setPosition(Positions.encode(quorumPinner.getStablePin(), Long.MAX_VALUE));
             CatalogMessages.send(relay, CatalogMessage.newBuilder().setPinRequest(request));
         }
