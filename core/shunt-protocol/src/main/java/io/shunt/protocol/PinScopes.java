@@ -10,7 +10,7 @@ public final class PinScopes {
 
     /** Returns whether a pin for {@code pinned} serves a caller that needs {@code required}. */
     public static boolean covers(PinScope pinned, PinScope required) {
-        return pinned.ordinal() <= required.ordinal();
+        return pinned.getNumber() <= required.getNumber();
     }
 
     /** Returns whether the queries of {@code scope} may use either topology in place of the other. */
