@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.codec.RowKeySet;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
@@ -17,6 +18,16 @@ public interface SliceSource {
     @FunctionalInterface
     interface RowVisitor {
         void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength);
+
+        /** Visits the rows of {@code columns} at the first {@code count} of {@code rowIndexes}. Returns how many it has decoded. */
+        default int visitColumns(ScanColumns columns, int[] rowIndexes, int count) {
+            for (int index = 0; index < count; index++) {
+                int rowIndex = rowIndexes[index];
+                int length = columns.encodePayload(rowIndex);
+                visitRow(columns.getKeyHigh(rowIndex), columns.getKeyLow(rowIndex), columns.getPayload(), 0, length);
+            }
+            return count;
+        }
     }
 
     /**

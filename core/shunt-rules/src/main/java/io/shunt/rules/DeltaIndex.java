@@ -228,6 +228,10 @@ public final class DeltaIndex {
         return false;
     }
 
+    public ColumnFilter createColumnFilter() {
+        return new ColumnFilter(indexes.stream().map(RuleIndex::createBaseMasks).toList());
+    }
+
     public List<Form> findForms(ScanFields scan, int[] scores) {
         List<Form> matchingForms = new ArrayList<>();
         var _ = collectForms(scan, scores, matchingForms);

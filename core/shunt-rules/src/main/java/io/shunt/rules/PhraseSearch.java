@@ -79,15 +79,17 @@ final class PhraseSearch {
     private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
         int start = scan.getStart(field.fieldNumber);
         int end = scan.getEnd(field.fieldNumber);
-        mayBeTruncated = end - start >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
-                && field.kind == Terms.PARTY
-                && filter.hasLongName();
+        mayBeTruncated = mayBeTruncated(field.kind, end - start, filter);
         if ((mayBeTruncated || filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end))
                 && !addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
                 && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
             addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
         }
         return tokenCount;
+    }
+
+    static boolean mayBeTruncated(int kind, int byteCount, KeyFilter filter) {
+        return byteCount >= NameScope.MIN_TRUNCATED_FIELD_LENGTH && kind == Terms.PARTY && filter.hasLongName();
     }
 
     /** Like {@link #addAsciiText}, but also takes two-byte characters that read as one ASCII character, such as "é". */

@@ -250,6 +250,10 @@ public final class RuleIndex implements RowMatcher {
         return false;
     }
 
+    RuleMasks createBaseMasks() {
+        return new RuleMasks(base.rules, filter, version);
+    }
+
     /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. Returns the scores for which those are the same. */
     ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
         ScanFeatures features = loadFeatures(scan, scores);

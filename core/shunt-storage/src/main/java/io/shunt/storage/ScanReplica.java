@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import io.shunt.protocol.FeatureGate;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.GroupChanges;
@@ -199,6 +200,9 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         topology = newTopology;
         store.window.update(topology);
         store.copyThrottle.setTopology(topology);
+        if (FeatureGate.V0_5.isOpen(topology.getState())) {
+            store.state.raiseFormatVersion();
+        }
         if (!topology.getState().getGroupsList().equals(previous.getState().getGroupsList())) {
             updateReplicas(previous);
             store.setOnlyReplica(

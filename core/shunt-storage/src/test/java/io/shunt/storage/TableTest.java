@@ -1,5 +1,13 @@
 package io.shunt.storage;
 
+import java.util.Set;
+import io.shunt.storage.store.StateFiles;
+import io.shunt.protocol.wire.ScanSlice;
+import io.shunt.protocol.codec.ScanColumns;
+import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.ProtocolVersions;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
@@ -21,7 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables replace old segments without changing what any read returns. */
+/** Tables replace old segments without changing what any read returns. They have columns from cluster version 6. */
+@ParameterizedClass
+@ValueSource(ints = {5, ProtocolVersions.V0_5})
 class TableTest {
     private static final Duration RETENTION = Duration.ofHours(2);
     /** These take a little more than the segments of one table. */
@@ -30,6 +40,36 @@ class TableTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<EncodedScan> scans = new ArrayList<>();
     private TestCluster cluster;
+
+    @Parameter
+    private int clusterVersion;
+
+    @Test
+    void tableHasColumnsAndTheStateANewFormatOnlyAfterTheFinalization() throws IOException {
+        storeScans(1);
+        compact();
+        MemoryDisk disk = cluster.get(0).disk;
+        boolean isFinalized = clusterVersion == ProtocolVersions.V0_5;
+        Set<RowKey> columnKeys = new HashSet<>();
+        var visitor = new SliceSource.RowVisitor() {
+            @Override
+            public void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {}
+
+            @Override
+            public int visitColumns(ScanColumns columns, int[] rowIndexes, int count) {
+                Arrays.stream(rowIndexes, 0, count)
+                        .forEach(index -> columnKeys.add(new RowKey(columns.getKeyHigh(index), columns.getKeyLow(index))));
+                return 0;
+            }
+        };
+
+        ScanRange range = cluster.createRange(0, scans.get(10).scannedAt(), scans.get(400).scannedAt());
+        cluster.get(0).replica.readPage(ScanSlice.newBuilder().setRange(range).build(), visitor, _ -> {});
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(columnKeys).isEqualTo(Set.copyOf(isFinalized ? TestCluster.getKeys(scans.subList(10, 400)) : List.of()));
+        assertThat(new StateFiles(disk).read()).hasSize(2).allMatch(state -> state.getFormatVersion() == (isFinalized ? 4 : 3));
+    }
 
     @Test
     void tableTakesLessSpaceAndAStartReadsOnlyItsSummary() {
@@ -218,6 +258,7 @@ class TableTest {
         cluster = new TestCluster(1, replicaCount, replicaCount);
         cluster.waitUntilAllReady();
         cluster.setRetention(RETENTION);
+        cluster.setClusterVersion(clusterVersion);
     }
 
     /** Every hundredth scan is of the second station, if there is one. */
@@ -229,6 +270,8 @@ class TableTest {
                                     "1",
                                     cluster.getTime().plusNanos(index),
                                     "LF" + index)
+                            // A block with such a value cannot have columns.
+                            .valueCents(index == SCAN_COUNT / 4 ? Long.MAX_VALUE : index)
                             .description(Long.toString(random.nextLong()).repeat(100))
                             .build()))
                     .toList();

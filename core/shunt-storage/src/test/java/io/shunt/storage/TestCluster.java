@@ -328,6 +328,10 @@ final class TestCluster {
                         .setShortestRetentionMillis(RETENTION.toMillis())));
     }
 
+    void setClusterVersion(int clusterVersion) {
+        publishTopology(topology.getState().toBuilder().setClusterVersion(clusterVersion));
+    }
+
     void setRetention(Duration retention) {
         publishTopology(topology.getState().toBuilder().setRetentionMillis(retention.toMillis()));
     }

@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import io.shunt.rules.ColumnFilter;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -37,7 +38,8 @@ public final class PageFilter {
     /** {@code scorerNames} is null for a {@code where}, and present for a delta. */
     private record Key(ByteString encoding, @Nullable List<String> scorerNames) {}
 
-    private record Entry(Predicate<ScanFields> predicate, long heapBytes) {}
+    /** {@code columnFilter} is present for a delta that is not too large. It selects at least the rows that pass {@code predicate}. */
+    record Entry(Predicate<ScanFields> predicate, @Nullable ColumnFilter columnFilter, long heapBytes) {}
 
     /** Returns {@code page} with only the rows that pass {@code where}. */
     public ScanPage filterPage(ScanPage page, @Nullable ConditionsRecord where) {
@@ -69,8 +71,8 @@ public final class PageFilter {
                     RuleCodec.decode(where),
                     MatchingVersion.fromNumber(where.getMatchingVersion()),
                     Limits.MAX_COMPILED_FILTER_BYTES);
-            return new Entry(filter, filter.getHeapBytes());
-        });
+            return new Entry(filter, null, filter.getHeapBytes());
+        }).predicate();
     }
 
     static boolean isSizeError(Exception failure) {
@@ -78,18 +80,22 @@ public final class PageFilter {
     }
 
     /** Selects at least the scans that a form of {@code delta} may match. The coordinator tests them again. */
-    Predicate<ScanFields> getCandidateFilter(ByteString delta, List<String> scorerNames) {
+    Entry getCandidateFilter(ByteString delta, List<String> scorerNames) {
         return getOrCompile(new Key(delta, scorerNames), () -> {
             DeltaIndex index = DeltaIndex.compile(
                     CatalogCodec.parse(VersionDelta.parser(), delta),
                     scorerNames,
                     Limits.MAX_COMPILED_FILTER_BYTES,
                     () -> {});
-            return index == null ? new Entry(_ -> true, 0) : new Entry(index::isCandidate, index.getHeapBytes());
+            if (index == null) {
+                return new Entry(_ -> true, null, 0);
+            }
+            ColumnFilter columnFilter = index.createColumnFilter();
+            return new Entry(index::isCandidate, columnFilter, index.getHeapBytes() + columnFilter.getHeapBytes());
         });
     }
 
-    private Predicate<ScanFields> getOrCompile(Key key, Supplier<Entry> compiler) {
+    private Entry getOrCompile(Key key, Supplier<Entry> compiler) {
         Entry entry = entryByKey.get(key);
         if (entry == null) {
             entry = compiler.get();
@@ -100,6 +106,6 @@ public final class PageFilter {
             Map.Entry<Key, Entry> oldest = entryByKey.pollFirstEntry();
             heapBytes -= oldest.getKey().encoding().size() + oldest.getValue().heapBytes();
         }
-        return entry.predicate();
+        return entry;
     }
 }

@@ -1,5 +1,8 @@
 package io.shunt.worker;
 
+import java.util.BitSet;
+import io.shunt.protocol.codec.ScanColumns;
+import io.shunt.rules.ColumnFilter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.SliceSource;
@@ -24,7 +27,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
     private SliceRequest request = SliceRequest.getDefaultInstance();
-    private @Nullable Predicate<ScanFields> filter;
+    private PageFilter.@Nullable Entry filter;
     private @Nullable Predicate<ScanFields> where;
     private int listedBytes;
 
@@ -69,8 +72,34 @@ final class SliceCollector implements SliceSource.RowVisitor {
             return;
         }
         keys.append(keyHigh, keyLow);
-        if (request.getListsRows()
-                && (filter == null || filter.test(locateFields(bytes, payloadOffset, payloadLength)))
+        if (request.getListsRows()) {
+            listIfCandidate(keyHigh, keyLow, bytes, payloadOffset, payloadLength);
+        }
+    }
+
+    @Override
+    public int visitColumns(ScanColumns columns, int[] rowIndexes, int count) {
+        if (isFull()) {
+            return 0;
+        }
+        ColumnFilter columnFilter = filter == null ? null : filter.columnFilter();
+        if (where != null || (request.getListsRows() && columnFilter == null)) {
+            return SliceSource.RowVisitor.super.visitColumns(columns, rowIndexes, count);
+        }
+        keys.appendRows(columns, rowIndexes, count);
+        if (columnFilter == null || !request.getListsRows()) {
+            return 0;
+        }
+        BitSet selectedRows = columnFilter.selectRows(columns, rowIndexes, count);
+        for (int rowIndex = selectedRows.nextSetBit(0); rowIndex >= 0 && !isFull(); rowIndex = selectedRows.nextSetBit(rowIndex + 1)) {
+            int length = columns.encodePayload(rowIndex);
+            listIfCandidate(columns.getKeyHigh(rowIndex), columns.getKeyLow(rowIndex), columns.getPayload(), 0, length);
+        }
+        return selectedRows.cardinality();
+    }
+
+    private void listIfCandidate(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {
+        if ((filter == null || filter.predicate().test(locateFields(bytes, payloadOffset, payloadLength)))
                 && listedKeys.add(keyHigh, keyLow)) {
             listedRows.add(KeyedScan.newBuilder()
                     .setKeyHigh(keyHigh)

@@ -357,10 +357,13 @@ class DecisionLogTest {
         assertThat(decision.match().ruleIds()).isEqualTo(ruleIds.subList(0, 20_000 - decision.omittedRuleCount()));
     }
 
-    @Test
-    void lookupAndFeedFindTheRowsOfTables() {
+    /** Tables have columns from cluster version 6. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void lookupAndFeedFindTheRowsOfTables(int clusterVersion) {
         cluster.publishTopology(cluster.topology.getState().toBuilder()
                 .setEpoch(2)
+                .setClusterVersion(clusterVersion)
                 .setRetentionMillis(Duration.ofHours(2).toMillis()));
         cluster.startCoordinator();
         List<Scan> scans = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.shunt.protocol.codec;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -37,6 +38,24 @@ public final class ScanFields {
         }
         payload.copyTo(bytes, 0);
         presenceMask = 0;
+        costFactor = 1;
+    }
+
+    void loadSingleField(int fieldNumber, byte[] source, int start, int end) {
+        // A reader may load the byte before a field, which in an encoding is its length.
+        if (bytes.length < 1 + end - start + PADDING_BYTES) {
+            bytes = new byte[1 + end - start + PADDING_BYTES];
+        }
+        bytes[0] = 0;
+        System.arraycopy(source, start, bytes, 1, end - start);
+        Arrays.fill(offsets, 0);
+        presenceMask = 0;
+        if (start < end) {
+            setOffsets(fieldNumber, 1, 1 + end - start);
+            presenceMask = 1 << fieldNumber;
+        }
+        weightG = ABSENT;
+        valueCents = ABSENT;
         costFactor = 1;
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.protocol.codec;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.CountryCodes;
@@ -33,6 +34,18 @@ public final class ScanParser {
         if (!load(payload) && !load(ScanCodec.encode(ScanCodec.decodeRecord(payload)))) {
             throw new IllegalStateException("the encoding of a valid scan is not canonical");
         }
+        return fields;
+    }
+
+    /** Like {@link #locateFields}, but returns null if the structure is not canonical. */
+    @Nullable
+    ScanFields tryLocateFields(byte[] source, int offset, int length) {
+        return load(UnsafeByteOperations.unsafeWrap(source, offset, length)) ? fields : null;
+    }
+
+    /** Returns a scan whose only field is the text in a range of {@code source}. The next call overwrites it. */
+    public ScanFields createSingleField(int fieldNumber, byte[] source, int start, int end) {
+        fields.loadSingleField(fieldNumber, source, start, end);
         return fields;
     }
 

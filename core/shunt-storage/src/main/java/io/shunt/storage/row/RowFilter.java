@@ -1,5 +1,6 @@
 package io.shunt.storage.row;
 
+import io.shunt.protocol.codec.ScanColumns;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.RowQuery;
@@ -65,13 +66,32 @@ public final class RowFilter {
     }
 
     public boolean matches(byte[] rows, int offset) {
-        long epochNanos = Rows.getEpochNanos(rows, offset);
+        return matchesTimeAndKey(Rows.getEpochNanos(rows, offset), Rows.getKeyLow(rows, offset))
+                && Rows.getGroupId(rows, offset) == groupId
+                && (DecisionRows.isScan(rows, offset) ? matchesStation(rows, offset) : includesDecisions);
+    }
+
+    /** Stores the indexes of the matching rows of {@code block} in {@code rowIndexes}, and returns their count. */
+    public int selectRows(ColumnBlock block, int[] rowIndexes) {
+        byte[] firstRow = block.decodeRow(0);
+        if (Rows.getGroupId(firstRow, 0) != groupId || !matchesStation(firstRow, 0)) {
+            return 0;
+        }
+        ScanColumns columns = block.columns;
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < columns.getRowCount(); rowIndex++) {
+            if (matchesTimeAndKey(columns.getEpochNanos(rowIndex), columns.getKeyLow(rowIndex))) {
+                rowIndexes[count++] = rowIndex;
+            }
+        }
+        return count;
+    }
+
+    private boolean matchesTimeAndKey(long epochNanos, long keyLow) {
         return epochNanos >= fromNanos
                 && epochNanos < toNanos
-                && Rows.getGroupId(rows, offset) == groupId
-                && (Rows.getKeyLow(rows, offset) & partitionMask) == partitionIndex
-                && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0)
-                && (DecisionRows.isScan(rows, offset) ? matchesStation(rows, offset) : includesDecisions);
+                && (keyLow & partitionMask) == partitionIndex
+                && (seconds.length == 0 || Arrays.binarySearch(seconds, Rows.toEpochSecond(epochNanos)) >= 0);
     }
 
     /** Returns whether {@code otherMask}, which has one bit for each station index, has a selected station. */

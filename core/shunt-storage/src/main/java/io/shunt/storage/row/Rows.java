@@ -28,16 +28,29 @@ public final class Rows {
     private Rows() {}
 
     public static void encode(EncodedScan scan, int groupId, int stationIndex, RowBuffer output) {
-        int length = HEADER_BYTES + scan.payload().size();
-        int offset = output.reserve(length);
+        int payloadOffset = appendHeader(
+                scan.payload().size(),
+                groupId,
+                stationIndex,
+                toEpochNanos(scan.scannedAt()),
+                scan.key().high(),
+                scan.key().low(),
+                output);
+        scan.payload().copyTo(output.getArray(), payloadOffset);
+    }
+
+    /** Appends a row, and returns the offset at which the caller must write its payload. */
+    static int appendHeader(
+            int payloadLength, int groupId, int stationIndex, long epochNanos, long keyHigh, long keyLow, RowBuffer output) {
+        int offset = output.reserve(HEADER_BYTES + payloadLength);
         byte[] rows = output.getArray();
-        Bytes.putInt(rows, offset, length);
+        Bytes.putInt(rows, offset, HEADER_BYTES + payloadLength);
         Bytes.putInt(rows, offset + GROUP_OFFSET, groupId);
         Bytes.putInt(rows, offset + STATION_OFFSET, stationIndex);
-        Bytes.putLong(rows, offset + TIME_OFFSET, toEpochNanos(scan.scannedAt()));
-        Bytes.putLong(rows, offset + KEY_HIGH_OFFSET, scan.key().high());
-        Bytes.putLong(rows, offset + KEY_LOW_OFFSET, scan.key().low());
-        scan.payload().copyTo(rows, offset + HEADER_BYTES);
+        Bytes.putLong(rows, offset + TIME_OFFSET, epochNanos);
+        Bytes.putLong(rows, offset + KEY_HIGH_OFFSET, keyHigh);
+        Bytes.putLong(rows, offset + KEY_LOW_OFFSET, keyLow);
+        return offset + HEADER_BYTES;
     }
 
     public static void visitRows(byte[] rows, SliceSource.RowVisitor visitor) {

@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.storage.row.ColumnBlock;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.wire.RuleHits;
@@ -10,7 +11,6 @@ import io.shunt.storage.row.Rows;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows in a range of a segment, and verifies their blocks. One thread at a time may use it. */
@@ -27,7 +27,19 @@ final class BlockReader {
         }
     }
 
+    /** Gets rows in arrays and blocks that are reused afterwards. */
+    interface Visitor {
+        void addRow(byte[] rows, int offset);
+
+        default void addColumns(ColumnBlock block) {
+            for (int rowIndex = 0; rowIndex < block.columns.getRowCount(); rowIndex++) {
+                addRow(block.decodeRow(rowIndex), 0);
+            }
+        }
+    }
+
     private final Disk disk;
+    private final ColumnBlock columnBlock = new ColumnBlock();
     private byte[] readBuffer = {};
     private final RowBuffer decompressedRows = new RowBuffer();
     /** The pages of a query read one table in turn. */
@@ -39,11 +51,10 @@ final class BlockReader {
         this.disk = disk;
     }
 
-    /** Passes each row to {@code onRow}, as an array that is reused afterwards and an offset. */
-    void readRows(Segment segment, int startOffset, int endOffset, ObjIntConsumer<byte[]> onRow)
+    void readRows(Segment segment, int startOffset, int endOffset, Visitor visitor)
             throws CorruptionException {
         try {
-            readRange(segment, startOffset, endOffset - startOffset, onRow);
+            readRange(segment, startOffset, endOffset - startOffset, visitor);
         } catch (IOException exception) {
             throw new CorruptionException(segment, exception);
         }
@@ -95,7 +106,7 @@ final class BlockReader {
                 .toList());
     }
 
-    private void readRange(Segment segment, int startOffset, int length, ObjIntConsumer<byte[]> onRow)
+    private void readRange(Segment segment, int startOffset, int length, Visitor visitor)
             throws IOException {
         if (readBuffer.length < length) {
             readBuffer = new byte[length + length / 8];
@@ -110,16 +121,18 @@ final class BlockReader {
             end = start + Blocks.getLength(data, start);
             if (Blocks.getType(data, start) == Blocks.COMPRESSED) {
                 Blocks.decompressRows(data, start, decompressedRows);
-                visitRows(decompressedRows.getArray(), 0, decompressedRows.getSize(), onRow);
+                visitRows(decompressedRows.getArray(), 0, decompressedRows.getSize(), visitor);
+            } else if (Blocks.getType(data, start) == Blocks.COLUMNS) {
+                visitor.addColumns(columnBlock.load(data, start + Blocks.HEADER_BYTES));
             } else {
-                visitRows(data, Blocks.getRowsOffset(data, start), end, onRow);
+                visitRows(data, Blocks.getRowsOffset(data, start), end, visitor);
             }
         }
     }
 
-    private static void visitRows(byte[] rows, int start, int end, ObjIntConsumer<byte[]> onRow) {
+    private static void visitRows(byte[] rows, int start, int end, Visitor visitor) {
         for (int offset = start; offset < end; offset += Rows.getLength(rows, offset)) {
-            onRow.accept(rows, offset);
+            visitor.addRow(rows, offset);
         }
     }
 }

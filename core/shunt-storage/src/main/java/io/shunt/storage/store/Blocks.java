@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.row.Bytes;
 import io.shunt.storage.row.RowBuffer;
@@ -33,6 +34,8 @@ public final class Blocks {
     static final byte COMPRESSED = 5;
     /** The directory, an index page or the summary of a {@link Table}. */
     static final byte METADATA = 6;
+    /** Scans in a table, as a {@link ColumnBlock}. Format version 4 has added it. */
+    static final byte COLUMNS = 7;
 
     private static final int MAGIC = 0x53_FE_FF;
     private static final int MAGIC_MASK = 0xFF_FF_FF;
@@ -59,7 +62,13 @@ public final class Blocks {
     }
 
     static byte[] encode(byte type, byte[] content) {
+        return encode(type, content, new Timestamp(0, 0));
+    }
+
+    static byte[] encode(byte type, byte[] content, Timestamp timestamp) {
         byte[] block = new byte[HEADER_BYTES + content.length];
+        Bytes.putLong(block, UPTIME_OFFSET, timestamp.uptimeMillis());
+        Bytes.putLong(block, WALL_TIME_OFFSET, timestamp.wallTimeMillis());
         System.arraycopy(content, 0, block, HEADER_BYTES, content.length);
         writeHeader(block, 0, type, block.length);
         return block;

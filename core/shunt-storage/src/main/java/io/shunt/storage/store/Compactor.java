@@ -54,10 +54,10 @@ final class Compactor {
         int sourceIndex;
         int writtenBytes;
 
-        Job(List<Segment> sources, boolean isUrgent, Disk disk) {
+        Job(List<Segment> sources, boolean isUrgent, boolean usesColumns, Disk disk) {
             this.file = new SegmentFile(sources.getFirst().id, sources.getLast().id, true);
             this.sources = sources;
-            this.encoder = new TableEncoder(file, sources);
+            this.encoder = new TableEncoder(file, sources, usesColumns);
             this.isUrgent = isUrgent;
             this.blocks = new BlockReader(disk);
         }
@@ -150,7 +150,7 @@ final class Compactor {
         List<Segment> sources =
                 isUrgent || store.window.getRetentionMillis() >= MIN_RETENTION_MILLIS ? findRun(isUrgent) : List.of();
         if (!sources.isEmpty() && store.freeSpace.pollHasSpace()) {
-            job = new Job(sources, isUrgent, disk);
+            job = new Job(sources, isUrgent, store.state.allowsColumns(), disk);
             encodePart(job);
         }
     }

@@ -46,6 +46,8 @@ public final class DurableState {
     /** The lease that the previous process left. */
     long restoredFeedLeaseNanos;
 
+    private int formatVersion = StateFiles.FORMAT_VERSION;
+    private int savedFormatVersion;
     private boolean isCheckSaved;
     private boolean isRestored;
     private boolean dirty;
@@ -63,6 +65,7 @@ public final class DurableState {
     /** Merges the copies that {@link StateFiles#read} returned, and rewrites both. At a reload, they have nothing new. */
     void restore(List<StoreState> copies) {
         for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
+            formatVersion = Math.max(formatVersion, copy.getFormatVersion());
             watermark.merge(copy);
             manifest.merge(copy);
             feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
@@ -85,6 +88,20 @@ public final class DurableState {
         }
         isRestored = true;
         markDirty();
+    }
+
+    /** Ends the option to open this disk with 0.4.0. Before {@link #restore}, a save would overwrite the state, so that saves it. */
+    public void raiseFormatVersion() {
+        if (formatVersion < StateFiles.COLUMNS_FORMAT_VERSION) {
+            formatVersion = StateFiles.COLUMNS_FORMAT_VERSION;
+            if (isRestored) {
+                markDirty();
+            }
+        }
+    }
+
+    boolean allowsColumns() {
+        return savedFormatVersion >= StateFiles.COLUMNS_FORMAT_VERSION;
     }
 
     public boolean isSaved() {
@@ -181,7 +198,7 @@ public final class DurableState {
     private void save() {
         dirty = false;
         saving = true;
-        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
+        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(formatVersion);
         historyByGroupId.forEach((groupId, history) -> history.writeTo(builder.addGroupsBuilder()
                 .setGroupId(groupId)
                 .setLostRows(hasLostRows(groupId))
@@ -212,6 +229,7 @@ public final class DurableState {
 
     private void finishSave(StoreState state) {
         isCheckSaved = !state.hasUncheckedStartPosition();
+        savedFormatVersion = state.getFormatVersion();
         savedFeedLeaseNanos = state.getFeedLeaseNanos();
         saving = false;
         failure = null;

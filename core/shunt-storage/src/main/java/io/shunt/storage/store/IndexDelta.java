@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.storage.row.ColumnBlock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.storage.retention.RetentionWindow;
@@ -29,6 +30,7 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
     private static IndexDelta visitBlocks(SegmentFile file, int baseOffset, byte[] data, boolean indexesRows) {
         IndexDelta delta = createEmpty(file);
         var rows = new RowBuffer();
+        var columns = new ColumnBlock();
         int end = 0;
         for (int start = Blocks.findBlock(data, 0); start >= 0; start = Blocks.findBlock(data, end)) {
             if (start != end) {
@@ -39,12 +41,15 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
             delta.segment.sealed |= Blocks.getType(data, start) == Blocks.SEAL;
             end = start + Blocks.getLength(data, start);
             byte type = Blocks.getType(data, start);
-            delta.segment.intactBytes += type == Blocks.DATA || type == Blocks.COMPRESSED ? end - start : 0;
+            delta.segment.intactBytes += type == Blocks.DATA || type == Blocks.COMPRESSED || type == Blocks.COLUMNS ? end - start : 0;
             Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);
             if (indexesRows && type == Blocks.DATA) {
                 delta.addRows(data, start + Blocks.HEADER_BYTES, end, baseOffset + start, baseOffset + end, timestamp);
             } else if (indexesRows && type == Blocks.COMPRESSED) {
                 Blocks.decompressRows(data, start, rows);
+                delta.addRows(rows.getArray(), 0, rows.getSize(), baseOffset + start, baseOffset + end, timestamp);
+            } else if (indexesRows && type == Blocks.COLUMNS) {
+                columns.load(data, start + Blocks.HEADER_BYTES).decodeRows(rows);
                 delta.addRows(rows.getArray(), 0, rows.getSize(), baseOffset + start, baseOffset + end, timestamp);
             }
         }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** Visits the segments, and the blocks of tables, that may have one parcel hash or a gap. */
-abstract class IndexedRead implements HistoryReader.Read {
+/** Visits the segments, and the blocks of tables, that may have one parcel hash or a gap. The visitor gets all their rows, whatever their hash and group. */
+abstract class IndexedRead implements HistoryReader.Read, BlockReader.Visitor {
     private static final int MAX_TABLES_PER_STEP = 64;
     private static final int MAX_BLOCKS_PER_STEP = 64;
 
@@ -28,9 +28,6 @@ abstract class IndexedRead implements HistoryReader.Read {
     }
 
     abstract boolean needsBlock(Extent extent);
-
-    /** Gets every row of the visited parts, whatever its hash and group. */
-    abstract void addRow(byte[] rows, int offset);
 
     @Override
     public HistoryReader.@Nullable Step planStep(NavigableMap<Integer, Segment> segmentById) {
@@ -54,7 +51,7 @@ abstract class IndexedRead implements HistoryReader.Read {
             lastSegmentId = segment.id;
             if (isCandidate) {
                 int length = segment.length;
-                return blocks -> blocks.readRows(segment, 0, length, this::addRow);
+                return blocks -> blocks.readRows(segment, 0, length, this);
             }
             if (hasGroup && segment.table != null) {
                 tables.add(segment);
@@ -78,7 +75,7 @@ abstract class IndexedRead implements HistoryReader.Read {
     private void readFoundBlocks(BlockReader blocks) throws IOException {
         for (int count = 0; count < MAX_BLOCKS_PER_STEP && !foundBlocks.isEmpty(); count++) {
             FoundBlock block = foundBlocks.remove();
-            blocks.readRows(block.table(), block.extent().startOffset, block.extent().endOffset, this::addRow);
+            blocks.readRows(block.table(), block.extent().startOffset, block.extent().endOffset, this);
         }
     }
 }

@@ -15,7 +15,7 @@ public final class OfflineLookup {
         for (SegmentFile file : SegmentFile.parseNames(disk.listFiles())) {
             Segment segment =
                     IndexDelta.verifyBlocks(file, disk.read(file.formatName(), 0, ScanStore.MAX_SEGMENT_BYTES));
-            blocks.readRows(segment, 0, segment.length, read::addRow);
+            blocks.readRows(segment, 0, segment.length, read);
         }
         return read.createPage().build();
     }

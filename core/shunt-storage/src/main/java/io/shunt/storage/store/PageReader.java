@@ -23,7 +23,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one bounded page of a {@link RowQuery}: from the cache within the call, or else from the segments. */
@@ -57,7 +56,7 @@ public final class PageReader {
 
     /** Collects the rows of a page on the executor's thread, and returns the next page's position unless there is none. */
     private interface PageSource {
-        RowCursor.@Nullable Builder readRows(ObjIntConsumer<byte[]> onRow) throws BlockReader.CorruptionException;
+        RowCursor.@Nullable Builder readRows(PageCollector collector) throws BlockReader.CorruptionException;
     }
 
     private record PagePlan(int byteCount, PageSource source) {}
@@ -224,7 +223,7 @@ public final class PageReader {
                 // A position inside the segments that the table has replaced says nothing about it, so it is read from
                 // its start.
                 int startOffset = segment.file.firstId() == Segment.getId(position) ? tableOffset : 0;
-                return new PagePlan(targetBytes, onRow -> readTable(segment, filter, startOffset, targetBytes, onRow));
+                return new PagePlan(targetBytes, collector -> readTable(segment, filter, startOffset, targetBytes, collector));
             }
             int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
             for (Extent extent : segment.findExtents(filter)) {
@@ -249,9 +248,9 @@ public final class PageReader {
     }
 
     private PagePlan planRanges(List<SegmentRange> ranges, int byteCount, RowCursor.@Nullable Builder nextCursor) {
-        return new PagePlan(byteCount, onRow -> {
+        return new PagePlan(byteCount, collector -> {
             for (SegmentRange range : ranges) {
-                blocks.readRows(range.segment(), range.startOffset(), range.endOffset(), onRow);
+                blocks.readRows(range.segment(), range.startOffset(), range.endOffset(), collector);
             }
             return nextCursor;
         });
@@ -259,16 +258,16 @@ public final class PageReader {
 
     /** Runs on the executor's thread. It reads only the blocks of the filter's stations. */
     private RowCursor.Builder readTable(
-            Segment table, RowFilter filter, int startOffset, int targetBytes, ObjIntConsumer<byte[]> onRow)
+            Segment table, RowFilter filter, int startOffset, int targetBytes, PageCollector collector)
             throws BlockReader.CorruptionException {
         int byteCount = 0;
         for (Extent extent : blocks.readDirectory(table)) {
             if (extent.startOffset >= startOffset && extent.overlaps(filter)) {
-                if (byteCount >= targetBytes) {
+                if (byteCount + collector.getDecodedBytes() >= targetBytes) {
                     return createCursor(table.file.firstId(), 0).setTableOffset(extent.startOffset);
                 }
-                blocks.readRows(table, extent.startOffset, extent.endOffset, onRow);
-                byteCount += Math.max(TableEncoder.TARGET_BLOCK_BYTES, extent.endOffset - extent.startOffset);
+                blocks.readRows(table, extent.startOffset, extent.endOffset, collector);
+                byteCount += Math.max(TableEncoder.TARGET_BLOCK_BYTES, (extent.endOffset - extent.startOffset) / 2);
             }
         }
         return createCursor(table.id + 1, 0);
@@ -327,18 +326,9 @@ public final class PageReader {
             long firstSecond,
             long endPosition)
             throws BlockReader.CorruptionException {
-        var output = new RowBuffer();
-        RowCursor.Builder nextCursor = source.readRows((rows, offset) -> {
-            if (!filter.matches(rows, offset)) {
-                return;
-            }
-            if (visitor == null) {
-                output.append(rows, offset);
-            } else {
-                Rows.visitRow(rows, offset, visitor);
-            }
-        });
-        RowPage.Builder page = RowPage.newBuilder().setRows(output.asByteString());
+        var collector = new PageCollector(filter, visitor);
+        RowCursor.Builder nextCursor = source.readRows(collector);
+        RowPage.Builder page = RowPage.newBuilder().setRows(collector.getRows());
         if (nextCursor != null && nextCursor.getLogPosition() < endPosition) {
             page.setNextCursor(nextCursor
                     .setSecond(firstSecond)

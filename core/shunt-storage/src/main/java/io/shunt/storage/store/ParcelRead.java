@@ -1,5 +1,9 @@
 package io.shunt.storage.store;
 
+import java.util.Arrays;
+import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.protocol.codec.ScanColumns;
+import io.shunt.storage.row.ColumnBlock;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -57,7 +61,20 @@ final class ParcelRead extends IndexedRead {
     }
 
     @Override
-    void addRow(byte[] rows, int offset) {
+    public void addColumns(ColumnBlock block) {
+        ScanColumns columns = block.columns;
+        byte[] parcel = query.getParcelBytes().toByteArray();
+        int[] offsets = columns.getValueOffsets(ScanRecord.PARCEL_FIELD_NUMBER);
+        for (int rowIndex = 0; rowIndex < columns.getRowCount(); rowIndex++) {
+            int index = columns.getValueIndex(ScanRecord.PARCEL_FIELD_NUMBER, rowIndex);
+            if (Arrays.equals(columns.getValueBytes(), offsets[index], offsets[index + 1], parcel, 0, parcel.length)) {
+                addRow(block.decodeRow(rowIndex), 0);
+            }
+        }
+    }
+
+    @Override
+    public void addRow(byte[] rows, int offset) {
         long epochNanos = Rows.getEpochNanos(rows, offset);
         if ((Rows.getGroupId(rows, offset) != groupId && groupId != ANY_GROUP_ID) || epochNanos < retainedFromNanos) {
             return;

@@ -31,7 +31,7 @@ final class RecallPageRead extends IndexedRead {
     }
 
     @Override
-    void addRow(byte[] rows, int offset) {
+    public void addRow(byte[] rows, int offset) {
         if (page.getRowsCount() > 0 || !DecisionRows.isRecallPage(rows, offset)) {
             return;
         }

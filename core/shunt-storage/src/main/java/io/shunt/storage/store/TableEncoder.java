@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.storage.row.ColumnBlock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.TableSummary;
@@ -23,6 +24,9 @@ final class TableEncoder {
     /** The window of LZ4. */
     static final int TARGET_BLOCK_BYTES = 64 << 10;
 
+    /** Bounds a block of columns, whose dictionaries gain from many rows. */
+    private static final int MAX_COLUMN_SOURCE_BYTES = 384 << 10;
+
     private static final int DECISIONS_INDEX = -1;
 
     /** A start reads every summary, so the hits of a rule that matches most scans are not stored. */
@@ -30,10 +34,29 @@ final class TableEncoder {
 
     private record Cluster(int groupId, int stationIndex) {}
 
+    /** The rows of a cluster's next block. */
+    private static final class PendingRows {
+        final RowBuffer buffer = new RowBuffer();
+        final boolean usesColumns;
+        int rowCount;
+
+        PendingRows(boolean usesColumns) {
+            this.usesColumns = usesColumns;
+        }
+
+        boolean hasSpace(int rowLength) {
+            return usesColumns
+                    ? buffer.getSize() + rowLength <= MAX_COLUMN_SOURCE_BYTES && rowCount < ColumnBlock.MAX_ROW_COUNT
+                    : buffer.getSize() + rowLength <= TARGET_BLOCK_BYTES;
+        }
+    }
+
     private final IndexDelta delta;
+    private final boolean usesColumns;
+    private final ColumnBlock.Encoder columnEncoder = new ColumnBlock.Encoder();
     private final long newestRowUptimeMillis;
     private final Blocks.Timestamp timestamp;
-    private final Map<Cluster, RowBuffer> rowsByCluster = new LinkedHashMap<>();
+    private final Map<Cluster, PendingRows> rowsByCluster = new LinkedHashMap<>();
     private final List<Extent> extents = new ArrayList<>();
     /** A parcel hash in the high half, and a block's number. */
     private final LongStream.Builder indexEntries = LongStream.builder();
@@ -42,7 +65,9 @@ final class TableEncoder {
     private final HitCollector ruleHits = new HitCollector();
     private int takenBytes;
 
-    TableEncoder(SegmentFile file, List<Segment> sources) {
+    /** Without {@code usesColumns}, the table has format version 3. */
+    TableEncoder(SegmentFile file, List<Segment> sources, boolean usesColumns) {
+        this.usesColumns = usesColumns;
         delta = IndexDelta.createEmpty(file);
         long uptimeMillis = sources.stream()
                 .mapToLong(source -> source.lastUptimeMillis)
@@ -65,11 +90,12 @@ final class TableEncoder {
         var cluster = new Cluster(
                 Rows.getGroupId(rows, offset),
                 DecisionRows.isScan(rows, offset) ? Rows.getStationIndex(rows, offset) : DECISIONS_INDEX);
-        RowBuffer buffer = rowsByCluster.computeIfAbsent(cluster, _ -> new RowBuffer());
-        if (buffer.getSize() + Rows.getLength(rows, offset) > TARGET_BLOCK_BYTES) {
-            encodeBlock(buffer);
+        PendingRows pending = rowsByCluster.get(cluster);
+        if (pending == null) {
+            pending = new PendingRows(usesColumns && cluster.stationIndex() != DECISIONS_INDEX);
+            rowsByCluster.put(cluster, pending);
         }
-        buffer.append(rows, offset);
+        appendRow(pending, rows, offset);
         if (ruleHits.getSizeBytes() <= MAX_RULE_HIT_BYTES) {
             ruleHits.addRow(rows, offset);
         }
@@ -85,7 +111,7 @@ final class TableEncoder {
 
     /** Encodes the rest of the file, and returns the segment that it is. */
     Segment finish() {
-        rowsByCluster.values().forEach(this::encodeBlock);
+        rowsByCluster.values().forEach(this::encodePendingRows);
         TableSummary.Builder summary = Table.encodeSummary(delta)
                 .setLastUptimeMillis(timestamp.uptimeMillis())
                 .setNewestRowUptimeMillis(newestRowUptimeMillis)
@@ -111,13 +137,37 @@ final class TableEncoder {
                 .segment();
     }
 
-    private void encodeBlock(RowBuffer buffer) {
-        if (buffer.getSize() == 0) {
-            return;
+    private void appendRow(PendingRows pending, byte[] rows, int offset) {
+        if (!pending.hasSpace(Rows.getLength(rows, offset))) {
+            encodePendingRows(pending);
         }
+        pending.buffer.append(rows, offset);
+        pending.rowCount++;
+    }
+
+    private void encodePendingRows(PendingRows pending) {
+        RowBuffer buffer = pending.buffer;
+        byte[] columns = pending.usesColumns && pending.rowCount > 0 ? columnEncoder.tryEncode(buffer) : null;
+        if (columns != null) {
+            int startOffset = getOffset();
+            output.writeBytes(Blocks.encode(Blocks.COLUMNS, columns, timestamp));
+            indexBlock(buffer, startOffset);
+        } else if (pending.usesColumns) {
+            var part = new PendingRows(/* usesColumns= */ false);
+            Rows.streamOffsets(buffer).forEach(offset -> appendRow(part, buffer.getArray(), offset));
+            encodePendingRows(part);
+        } else if (pending.rowCount > 0) {
+            int startOffset = getOffset();
+            Blocks.compressRows(buffer, timestamp, output);
+            indexBlock(buffer, startOffset);
+        }
+        buffer.clear();
+        pending.rowCount = 0;
+    }
+
+    /** Indexes the block from {@code startOffset} to the end of the output, which has the rows of {@code buffer}. */
+    private void indexBlock(RowBuffer buffer, int startOffset) {
         byte[] rows = buffer.getArray();
-        int startOffset = getOffset();
-        Blocks.compressRows(buffer, timestamp, output);
         var extent = new Extent(Rows.getGroupId(rows, 0), startOffset, getOffset());
         long blockNumber = extents.size();
         if (blockNumber > Character.MAX_VALUE) {
@@ -130,7 +180,6 @@ final class TableEncoder {
         }
         extents.add(extent);
         delta.addRows(rows, 0, buffer.getSize(), startOffset, getOffset(), timestamp);
-        buffer.clear();
     }
 
     private void encodeIndex(TableSummary.Builder summary) {

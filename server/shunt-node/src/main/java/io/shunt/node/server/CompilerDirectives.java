@@ -55,7 +55,12 @@ final class CompilerDirectives {
     /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
     private static final List<String> ROW_PATTERNS = List.of(
             "io/shunt/json/*.*",
-            "io/shunt/storage/store/PageReader*.*",
+            "io/shunt/storage/store/Page*.*",
+            "io/shunt/storage/row/ColumnBlock*.*",
+            "io/shunt/protocol/codec/ScanColumns*.*",
+            "io/shunt/protocol/codec/ValueDictionary.*",
+            "io/shunt/rules/ColumnFilter.*",
+            "io/shunt/rules/RuleMasks.*",
             "io/shunt/storage/store/Block*.*",
             "io/shunt/storage/store/FeedRead.*",
             "io/shunt/storage/row/Rows.*",

@@ -1,0 +1,248 @@
+package io.shunt.rules;
+
+import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.DESTINATION_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.HS_CODE_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.ORIGIN_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.SCANNER_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
+import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
+
+import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.codec.ValueDictionary;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Divides the enforcing rules of one matching version among 63 bits. The mask of a field's value has the bit of each rule whose
+ * condition on that field the value may meet, and of each rule without one. Rules that share a bit only add false positives. Not
+ * thread-safe.
+ */
+final class RuleMasks {
+    /** Set for a value that a {@code missing} condition takes as absent. */
+    static final long MISSING_BIT = Long.MIN_VALUE;
+
+    private static final int BIT_COUNT = Long.SIZE - 1;
+    private static final int MAX_KEY_SLOT_COUNT = 1 << 16;
+    private static final int MEMO_ENTRY_BYTES = 48;
+    private static final int[] NO_SCORES = {};
+
+    /** The fields that have a mask, in the form of {@link KeyFilter#getMissingFieldMask}. */
+    private static final int MASKED_FIELDS =
+            ((2 << DESCRIPTION_FIELD_NUMBER) - (1 << SHIPPER_FIELD_NUMBER)) >> SCANNER_FIELD_NUMBER;
+
+    private final KeyFilter filter;
+    private final MatchingVersion version;
+    private final ScanParser parser = new ScanParser();
+
+    /** The bits of the rules that have a key, in a table whose collisions share a slot. */
+    private final long[] bitsByKeySlot;
+
+    private final long[] unconstrainedBitsByKind = new long[Terms.KIND_COUNT];
+    private final Memo[] memoByField = new Memo[DESCRIPTION_FIELD_NUMBER + 1];
+    private long usedBits;
+    /** The kinds of which some rule has a key. */
+    private int testedKinds;
+
+    // For each bit, ranges that include the bounds of all its rules.
+    private final long[] minWeightsG = new long[BIT_COUNT];
+    private final long[] maxWeightsG = new long[BIT_COUNT];
+    private final long[] minValuesCents = new long[BIT_COUNT];
+    private final long[] maxValuesCents = new long[BIT_COUNT];
+    private long unboundedBits;
+
+    /** The masks of the values that earlier blocks had. */
+    private static final class Memo {
+        final ValueDictionary values = new ValueDictionary();
+        long[] masks = new long[16];
+    }
+
+    /** {@code filter} has {@code rules}. */
+    RuleMasks(RuleStore rules, KeyFilter filter, MatchingVersion version) {
+        this.filter = filter;
+        this.version = version;
+        bitsByKeySlot =
+                new long[Math.min(MAX_KEY_SLOT_COUNT, 64 * Integer.highestOneBit(Math.min(rules.size(), 1 << 16) + 64))];
+        Arrays.setAll(memoByField, _ -> new Memo());
+        Arrays.fill(minWeightsG, Long.MAX_VALUE);
+        Arrays.fill(minValuesCents, Long.MAX_VALUE);
+        // A bit is selective only if its rules test the same fields, so each such shape gets bits of its own.
+        Map<Integer, Integer> indexByShape = new HashMap<>();
+        for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
+            indexByShape.putIfAbsent(computeShape(rules, ordinal), indexByShape.size());
+        }
+        int bitsPerShape = Math.max(1, BIT_COUNT / Math.max(1, indexByShape.size()));
+        int[] ruleCounts = new int[indexByShape.size()];
+        for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
+            if (!rules.isShadow(ordinal)) {
+                int shapeIndex = indexByShape.getOrDefault(computeShape(rules, ordinal), 0);
+                addRule(rules, ordinal, (shapeIndex * bitsPerShape + ruleCounts[shapeIndex]++ % bitsPerShape) % BIT_COUNT);
+            }
+        }
+        if ((filter.getMissingFieldMask() & ~MASKED_FIELDS) != 0) {
+            unconstrainedBitsByKind[Terms.MISSING] = usedBits;
+        }
+    }
+
+    private static int computeShape(RuleStore rules, int ordinal) {
+        Bounds bounds = rules.findBounds(ordinal);
+        int weightFlag = bounds == null || bounds.minWeightG() == Long.MIN_VALUE ? 0 : 1;
+        int valueFlag = bounds == null || bounds.minValueCents() == Long.MIN_VALUE ? 0 : 2;
+        return findKinds(rules, ordinal) | (weightFlag | valueFlag) << Terms.KIND_COUNT;
+    }
+
+    private static int findKinds(RuleStore rules, int ordinal) {
+        int kinds = 0;
+        for (int index = rules.getKeyStart(ordinal); index < rules.getKeyEnd(ordinal); index++) {
+            kinds |= 1 << Terms.getKind(rules.getKey(index));
+        }
+        return kinds;
+    }
+
+    private void addRule(RuleStore rules, int ordinal, int bitIndex) {
+        long bit = 1L << bitIndex;
+        int kinds = findKinds(rules, ordinal);
+        usedBits |= bit;
+        testedKinds |= kinds;
+        for (int kind = 0; kind < Terms.KIND_COUNT; kind++) {
+            unconstrainedBitsByKind[kind] |= (kinds & 1 << kind) == 0 ? bit : 0;
+        }
+        for (int index = rules.getKeyStart(ordinal); index < rules.getKeyEnd(ordinal); index++) {
+            bitsByKeySlot[getKeySlot(rules.getKey(index))] |= bit;
+        }
+        Bounds bounds = rules.findBounds(ordinal);
+        if (bounds == null) {
+            unboundedBits |= bit;
+            return;
+        }
+        minWeightsG[bitIndex] = Math.min(minWeightsG[bitIndex], bounds.minWeightG());
+        maxWeightsG[bitIndex] = Math.max(maxWeightsG[bitIndex], bounds.maxWeightG());
+        minValuesCents[bitIndex] = Math.min(minValuesCents[bitIndex], bounds.minValueCents());
+        maxValuesCents[bitIndex] = Math.max(maxValuesCents[bitIndex], bounds.maxValueCents());
+    }
+
+    private int getKeySlot(int key) {
+        return Terms.mix(key) & (bitsByKeySlot.length - 1);
+    }
+
+    long getHeapBytes() {
+        return (long) Long.BYTES * bitsByKeySlot.length;
+    }
+
+    long getUsedBits() {
+        return usedBits;
+    }
+
+    /** Returns the bits that have a rule without a condition of {@code kind}. */
+    long getUnconstrainedBits(int kind) {
+        return unconstrainedBitsByKind[kind];
+    }
+
+    boolean testsField(int field) {
+        return (testedKinds & 1 << getKind(field)) != 0 || testsAbsence(field);
+    }
+
+    boolean testsAbsence(int field) {
+        return (filter.getMissingFieldMask() & 1 << (field - SCANNER_FIELD_NUMBER)) != 0;
+    }
+
+    /** Returns whether the bounds of a rule with a bit of {@code mask} may hold. */
+    boolean hasBoundsFor(long mask, long weightG, long valueCents) {
+        if ((mask & unboundedBits) != 0) {
+            return true;
+        }
+        for (long rest = mask; rest != 0; rest &= rest - 1) {
+            int index = Long.numberOfTrailingZeros(rest);
+            if (weightG >= minWeightsG[index]
+                    && weightG <= maxWeightsG[index]
+                    && valueCents >= minValuesCents[index]
+                    && valueCents <= maxValuesCents[index]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Replaces the largest memo by an empty one if all together exceed {@code maxBytes}. */
+    void limitMemos(long maxBytes) {
+        long totalBytes = 0;
+        int largestField = 0;
+        for (int field = 0; field < memoByField.length; field++) {
+            totalBytes += getMemoBytes(field);
+            largestField = getMemoBytes(field) > getMemoBytes(largestField) ? field : largestField;
+        }
+        if (totalBytes > maxBytes) {
+            memoByField[largestField] = new Memo();
+        }
+    }
+
+    private long getMemoBytes(int field) {
+        ValueDictionary values = memoByField[field].values;
+        return (long) MEMO_ENTRY_BYTES * values.size() + values.getByteCount();
+    }
+
+    /** Returns the mask of the UTF-8 text in a range of {@code bytes}. */
+    long getValueMask(int field, byte[] bytes, int start, int end) {
+        int kind = getKind(field);
+        // Most text is ruled out faster than it is looked up. Text that starts with a visible ASCII character is not blank.
+        if (kind <= Terms.KEYWORD
+                && start < end
+                && bytes[start] > ' '
+                && (kind == Terms.KEYWORD || filter.getMaxFuzzyLength() == 0)
+                && !PhraseSearch.mayBeTruncated(kind, end - start, filter)
+                && !filter.getTrigrams(kind).mayOccur(bytes, start, end)) {
+            return unconstrainedBitsByKind[kind];
+        }
+        return lookUpMask(field, bytes, start, end);
+    }
+
+    private long lookUpMask(int field, byte[] bytes, int start, int end) {
+        Memo memo = memoByField[field];
+        int previousCount = memo.values.size();
+        int index = memo.values.addValue(bytes, start, end);
+        if (index == previousCount) {
+            if (index == memo.masks.length) {
+                memo.masks = Arrays.copyOf(memo.masks, 2 * index);
+            }
+            // An exception must not leave an entry that rules rows out.
+            memo.masks[index] = -1;
+            memo.masks[index] = computeMask(field, parser.createSingleField(field, bytes, start, end));
+        }
+        return memo.masks[index];
+    }
+
+    /** {@code scan} has no other field, so the matcher itself extracts the keys of the value. */
+    private long computeMask(int field, ScanFields scan) {
+        ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version);
+        int kind = getKind(field);
+        long mask = unconstrainedBitsByKind[kind];
+        for (FieldText text : features.texts) {
+            mask |= text.findLattice() == null ? 0 : usedBits;
+        }
+        for (int index = 0; index < features.keys.size(); index++) {
+            mask |= bitsByKeySlot[getKeySlot(features.keys.get(index))];
+        }
+        long missingTerm = Terms.create(Terms.MISSING, field - SCANNER_FIELD_NUMBER);
+        for (int index = 0; index < features.terms.size(); index++) {
+            long term = features.terms.get(index);
+            mask |= Terms.getKind(term) == kind ? bitsByKeySlot[getKeySlot(Terms.computeKey(term))] : 0;
+            mask |= term == missingTerm ? MISSING_BIT : 0;
+        }
+        return mask;
+    }
+
+    private static int getKind(int field) {
+        return switch (field) {
+            case SHIPPER_FIELD_NUMBER, CONSIGNEE_FIELD_NUMBER -> Terms.PARTY;
+            case ORIGIN_FIELD_NUMBER -> Terms.ORIGIN;
+            case DESTINATION_FIELD_NUMBER -> Terms.DESTINATION;
+            case HS_CODE_FIELD_NUMBER -> Terms.HS_PREFIX;
+            case UN_NUMBER_FIELD_NUMBER -> Terms.UN_NUMBER;
+            case DESCRIPTION_FIELD_NUMBER -> Terms.KEYWORD;
+            default -> throw new IllegalArgumentException("field=" + field + " has no mask");
+        };
+    }
+}
