@@ -29,7 +29,6 @@ import tools.jackson.core.JsonGenerator;
  * file, so a restart cuts off what a crash left after that, and repeats no page.
  */
 final class ArchiveSink implements FeedSink {
-    private static final int RECORDS_PER_MEMBER = 512;
     private static final String OPEN_SUFFIX = ".open";
     private static final Pattern STATE = Pattern.compile("(?<number>\\d{1,10}) (?<bytes>\\d{1,18}) (?<cursor>\\S*)\n");
 
@@ -96,11 +95,17 @@ final class ArchiveSink implements FeedSink {
     }
 
     @Override
-    public void writePage(DecisionPage page) throws IOException {
-        if (!page.decisions().isEmpty() || !page.gaps().isEmpty()) {
-            appendMembers(compressPage(page));
+    public PageWrite encodePage(DecisionPage page) {
+        var members = new ByteArrayOutputStream();
+        FeedLines.encodeParts(page, ArchiveSink::compressLines).forEach(members::writeBytes);
+        return () -> writeMembers(members.toByteArray(), page.cursor());
+    }
+
+    private void writeMembers(byte[] members, String newCursor) throws IOException {
+        if (members.length > 0) {
+            appendMembers(members);
         }
-        cursor = page.cursor();
+        cursor = newCursor;
         saveState();
         if (fileBytes >= maxFileBytes || System.nanoTime() - fileStartNanos >= maxFileAge.toNanos()) {
             rotateFile();
@@ -118,30 +123,14 @@ final class ArchiveSink implements FeedSink {
         rotateFile();
     }
 
-    /** Compression takes most of the CPU time, so the members of a large page are encoded in parallel. */
-    private static byte[] compressPage(DecisionPage page) {
-        List<Decision> decisions = page.decisions();
-        var members = new ByteArrayOutputStream();
-        IntStream.range(0, Math.max(1, Math.ceilDiv(decisions.size(), RECORDS_PER_MEMBER)))
-                .parallel()
-                .mapToObj(index -> compressLines(
-                        index == 0 ? page.gaps() : List.of(),
-                        decisions.subList(
-                                index * RECORDS_PER_MEMBER,
-                                Math.min(decisions.size(), (index + 1) * RECORDS_PER_MEMBER))))
-                .forEachOrdered(members::writeBytes);
-        return members.toByteArray();
-    }
-
-    private static byte[] compressLines(List<DecisionHistory.Gap> gaps, List<Decision> decisions) {
+    private static byte[] compressLines(byte[] lines) {
         var member = new ByteArrayOutputStream();
         try (var output = new GZIPOutputStream(member, 64 << 10) {
                     {
                         def.setLevel(Deflater.BEST_SPEED);
                     }
-                };
-                JsonGenerator json = JsonOutput.createGenerator(output)) {
-            DecisionJson.writeLines(json, gaps, decisions);
+                }) {
+            output.write(lines);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -11,8 +11,13 @@ interface FeedSink extends Closeable {
     @Nullable
     String findCursor();
 
-    /** Writes the page as JSON Lines, and then saves its cursor. */
-    void writePage(DecisionPage page) throws IOException;
+    /** Writes one page, and saves its cursor. */
+    interface PageWrite {
+        void run() throws IOException;
+    }
+
+    /** It may run beside the write of the previous page. The writes must run in order, one at a time. */
+    PageWrite encodePage(DecisionPage page);
 
     /** Called after the last page, unless writing has failed. */
     default void finish() throws IOException {}

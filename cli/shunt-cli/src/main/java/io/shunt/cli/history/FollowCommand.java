@@ -1,5 +1,9 @@
 package io.shunt.cli.history;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
 import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ErrorCode;
@@ -100,7 +104,7 @@ public final class FollowCommand implements Callable<Integer> {
     private boolean endsAtStartTime;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (outputDirectory != null && cursorFile != null) {
             throw new IllegalArgumentException(
                     "--cursor-file is only for standard output; --output-directory saves its own cursor");
@@ -117,16 +121,17 @@ public final class FollowCommand implements Callable<Integer> {
         try (ShuntClient client = connection.createClient();
                 FeedSink sink = outputDirectory == null
                         ? new StreamSink(spec.commandLine().getOut(), cursorFile)
-                        : new ArchiveSink(outputDirectory, (long) rotateMib << 20, Duration.ofSeconds(rotateSeconds))) {
-            copyFeed(client, request.withCursor(sink.findCursor()), sink);
+                        : new ArchiveSink(outputDirectory, (long) rotateMib << 20, Duration.ofSeconds(rotateSeconds));
+                ExecutorService writeExecutor = Executors.newSingleThreadExecutor()) {
+            copyFeed(client, request.withCursor(sink.findCursor()), sink, writeExecutor);
             sink.finish();
         }
         return 0;
     }
 
-    /** Reads the next page while it writes the current one. */
-    private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink)
-            throws IOException, InterruptedException {
+    /** Reads the next page and writes the previous one while it encodes the current one. */
+    private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink, ExecutorService writeExecutor)
+            throws IOException, InterruptedException, ExecutionException {
         if (endsAtStartTime) {
             Thread.sleep(FEED_LAG);
         }
@@ -134,6 +139,7 @@ public final class FollowCommand implements Callable<Integer> {
         long progressNanos = System.nanoTime();
         DecisionFeedRequest request = firstRequest;
         CompletableFuture<DecisionPage> nextPage = client.readDecisionFeed(request, TIMEOUT);
+        Future<?> previousWrite = CompletableFuture.completedFuture(null);
         while (true) {
             DecisionPage page = awaitPage(nextPage);
             request = page == null ? request : request.withCursor(page.cursor());
@@ -141,7 +147,15 @@ public final class FollowCommand implements Callable<Integer> {
             if (page == null) {
                 continue;
             }
-            sink.writePage(page);
+            FeedSink.PageWrite write = sink.encodePage(page);
+            previousWrite.get();
+            previousWrite = writeExecutor.submit(() -> {
+                write.run();
+                return null;
+            });
+            if (page.isCaughtUp()) {
+                previousWrite.get();
+            }
             page.gaps()
                     .forEach(gap ->
                             printWarning("the feed has a gap of %s: %s".formatted(gap.coordinator(), gap.reason())));

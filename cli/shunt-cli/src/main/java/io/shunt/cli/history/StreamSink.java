@@ -1,5 +1,7 @@
 package io.shunt.cli.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
 import io.shunt.api.DecisionPage;
 import io.shunt.json.DecisionJson;
 import io.shunt.json.JsonOutput;
@@ -31,15 +33,18 @@ final class StreamSink implements FeedSink {
     }
 
     @Override
-    public void writePage(DecisionPage page) throws IOException {
-        try (JsonGenerator json = JsonOutput.createGenerator(output)) {
-            DecisionJson.writeLines(json, page.gaps(), page.decisions());
-        }
+    public PageWrite encodePage(DecisionPage page) {
+        List<String> parts = FeedLines.encodeParts(page, lines -> new String(lines, UTF_8));
+        return () -> writeParts(parts, page.cursor());
+    }
+
+    private void writeParts(List<String> parts, String cursor) throws IOException {
+        parts.forEach(output::write);
         if (output.checkError()) {
             throw new IOException("cannot write to standard output");
         }
         if (cursorFile != null) {
-            DurableFiles.replace(cursorFile, page.cursor() + "\n");
+            DurableFiles.replace(cursorFile, cursor + "\n");
         }
     }
 

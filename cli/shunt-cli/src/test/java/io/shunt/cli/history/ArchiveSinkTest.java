@@ -30,14 +30,14 @@ class ArchiveSinkTest {
     void restartCutsOffAnUnsavedPageAndContinuesInTheNextFile() throws IOException {
         try (ArchiveSink sink = openSink(1 << 20)) {
             assertThat(sink.findCursor()).isNull();
-            sink.writePage(createPage("first"));
-            sink.writePage(createPage("second"));
+            sink.encodePage(createPage("first")).run();
+            sink.encodePage(createPage("second")).run();
         }
         Files.writeString(directory.resolve("decisions-0000000001.jsonl.gz.open"), "torn", StandardOpenOption.APPEND);
 
         try (ArchiveSink sink = openSink(1 << 20)) {
             assertThat(sink.findCursor()).isEqualTo("second");
-            sink.writePage(createPage("third"));
+            sink.encodePage(createPage("third")).run();
             sink.finish();
         }
 
@@ -48,8 +48,8 @@ class ArchiveSinkTest {
     @Test
     void rotatesBySizeAndCompletesAnInterruptedRotation() throws IOException {
         try (ArchiveSink sink = openSink(1)) {
-            sink.writePage(createPage("first"));
-            sink.writePage(createPage("second"));
+            sink.encodePage(createPage("first")).run();
+            sink.encodePage(createPage("second")).run();
         }
         Files.delete(directory.resolve("decisions-0000000001.jsonl.gz"));
         Files.move(
@@ -57,7 +57,7 @@ class ArchiveSinkTest {
                 directory.resolve("decisions-0000000002.jsonl.gz.open"));
 
         try (ArchiveSink sink = openSink(1)) {
-            sink.writePage(createPage("third"));
+            sink.encodePage(createPage("third")).run();
         }
 
         assertThat(readFile(2)).containsExactly(formatLine("second"));
@@ -67,10 +67,10 @@ class ArchiveSinkTest {
     @Test
     void refusesAShortenedFileAndALostState() throws IOException {
         try (ArchiveSink sink = openSink(1)) {
-            sink.writePage(createPage("first"));
+            sink.encodePage(createPage("first")).run();
         }
         try (ArchiveSink sink = openSink(1 << 20)) {
-            sink.writePage(createPage("second"));
+            sink.encodePage(createPage("second")).run();
         }
 
         Files.writeString(directory.resolve("decisions-0000000002.jsonl.gz.open"), "");
@@ -98,7 +98,7 @@ class ArchiveSinkTest {
                 .toList();
 
         try (ArchiveSink sink = openSink(1)) {
-            sink.writePage(new DecisionPage(decisions, List.of(), "cursor", Instant.EPOCH, true));
+            sink.encodePage(new DecisionPage(decisions, List.of(), "cursor", Instant.EPOCH, true)).run();
         }
 
         assertThat(readFile(1).stream().map(line -> line.split("\"", -1)[3]).toList())

@@ -45,6 +45,22 @@ public final class DecisionCodec {
     /** A later time has no value in nanoseconds. */
     private static final long MAX_MINUTE = Long.MAX_VALUE / TimeUnit.MINUTES.toNanos(1);
 
+    private static final int MIN_PARALLEL_BATCH_COUNT = 32;
+
+    private static final class Records {
+        final List<Decision> decisions = new ArrayList<>();
+        final List<DecisionHistory.Gap> gaps = new ArrayList<>();
+
+        void addBatch(ByteString batch) {
+            decodeBatch(batch, decisions, gaps);
+        }
+
+        void addAll(Records later) {
+            decisions.addAll(later.decisions);
+            gaps.addAll(later.gaps);
+        }
+    }
+
     private DecisionCodec() {}
 
     public static DecisionReport.Entry encode(Decision decision) {
@@ -136,12 +152,14 @@ public final class DecisionCodec {
     }
 
     public static DecisionPage decodePage(FeedResponse response) {
-        List<Decision> decisions = new ArrayList<>();
-        List<DecisionHistory.Gap> gaps = new ArrayList<>();
-        response.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
+        // A consumer needs this page's cursor for its next request, so the time of the decoding limits its rate.
+        Records records = (response.getBatchesCount() < MIN_PARALLEL_BATCH_COUNT
+                        ? response.getBatchesList().stream()
+                        : response.getBatchesList().parallelStream())
+                .collect(Records::new, Records::addBatch, Records::addAll);
         return new DecisionPage(
-                List.copyOf(decisions),
-                List.copyOf(gaps),
+                List.copyOf(records.decisions),
+                List.copyOf(records.gaps),
                 response.getCursor(),
                 Instant.EPOCH.plusNanos(response.getPositionNanos()),
                 response.getIsCaughtUp());
