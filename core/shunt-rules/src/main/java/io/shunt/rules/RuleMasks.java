@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.CountryCodes;
 import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESTINATION_FIELD_NUMBER;
@@ -43,6 +44,10 @@ final class RuleMasks {
 
     private final long[] unconstrainedBitsByKind = new long[Terms.KIND_COUNT];
     private final Memo[] memoByField = new Memo[DESCRIPTION_FIELD_NUMBER + 1];
+    /** The masks of each code as an origin and as a destination, or {@link #MISSING_BIT} before their first use. */
+    private final long[] maskByCountry = new long[2 * (Terms.getCountryValue('Z', 'Z') + 1)];
+
+    private final LongList hsTerms = new LongList(0);
     private long usedBits;
     /** The kinds of which some rule has a key. */
     private int testedKinds;
@@ -67,6 +72,7 @@ final class RuleMasks {
         bitsByKeySlot =
                 new long[Math.min(MAX_KEY_SLOT_COUNT, 64 * Integer.highestOneBit(Math.min(rules.size(), 1 << 16) + 64))];
         Arrays.setAll(memoByField, _ -> new Memo());
+        Arrays.fill(maskByCountry, MISSING_BIT);
         Arrays.fill(minWeightsG, Long.MAX_VALUE);
         Arrays.fill(minValuesCents, Long.MAX_VALUE);
         // A bit is selective only if its rules test the same fields, so each such shape gets bits of its own.
@@ -125,11 +131,11 @@ final class RuleMasks {
     }
 
     private int getKeySlot(int key) {
-        return Terms.mix(key) & (bitsByKeySlot.length - 1);
+        return (int) ((Integer.toUnsignedLong(key) * bitsByKeySlot.length) >>> Integer.SIZE);
     }
 
     long getHeapBytes() {
-        return (long) Long.BYTES * bitsByKeySlot.length;
+        return (long) Long.BYTES * (bitsByKeySlot.length + maskByCountry.length);
     }
 
     long getUsedBits() {
@@ -186,10 +192,38 @@ final class RuleMasks {
 
     /** Returns the mask of the UTF-8 text in a range of {@code bytes}. */
     long getValueMask(int field, byte[] bytes, int start, int end) {
+        return switch (field) {
+            case ORIGIN_FIELD_NUMBER, DESTINATION_FIELD_NUMBER -> getCountryMask(field, bytes, start, end);
+            case HS_CODE_FIELD_NUMBER -> getHsCodeMask(bytes, start, end);
+            case UN_NUMBER_FIELD_NUMBER -> lookUpMask(field, bytes, start, end);
+            default -> getTextMask(field, bytes, start, end);
+        };
+    }
+
+    private long getCountryMask(int field, byte[] bytes, int start, int end) {
+        if (end != start + 2 || !CountryCodes.isAssigned((char) bytes[start], (char) bytes[start + 1])) {
+            return lookUpMask(field, bytes, start, end);
+        }
+        int index = 2 * Terms.getCountryValue(bytes[start], bytes[start + 1]) + field - ORIGIN_FIELD_NUMBER;
+        if (maskByCountry[index] == MISSING_BIT) {
+            maskByCountry[index] = lookUpMask(field, bytes, start, end);
+        }
+        return maskByCountry[index];
+    }
+
+    /** There are so many codes that a regular one is parsed faster than it is looked up. */
+    private long getHsCodeMask(byte[] bytes, int start, int end) {
+        hsTerms.truncate(0);
+        if (!ScanTerms.tryAddHsCode(bytes, start, end, hsTerms) || hsTerms.size() == 0) {
+            return lookUpMask(HS_CODE_FIELD_NUMBER, bytes, start, end);
+        }
+        return computeTermMask(Terms.HS_PREFIX, hsTerms);
+    }
+
+    /** Most text is ruled out faster than it is looked up. Text that starts with a visible ASCII character is not blank. */
+    private long getTextMask(int field, byte[] bytes, int start, int end) {
         int kind = getKind(field);
-        // Most text is ruled out faster than it is looked up. Text that starts with a visible ASCII character is not blank.
-        if (kind <= Terms.KEYWORD
-                && start < end
+        if (start < end
                 && bytes[start] > ' '
                 && (kind == Terms.KEYWORD || filter.getMaxFuzzyLength() == 0)
                 && !PhraseSearch.mayBeTruncated(kind, end - start, filter)
@@ -218,7 +252,7 @@ final class RuleMasks {
     private long computeMask(int field, ScanFields scan) {
         ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version);
         int kind = getKind(field);
-        long mask = unconstrainedBitsByKind[kind];
+        long mask = computeTermMask(kind, features.terms);
         for (FieldText text : features.texts) {
             mask |= text.findLattice() == null ? 0 : usedBits;
         }
@@ -227,9 +261,16 @@ final class RuleMasks {
         }
         long missingTerm = Terms.create(Terms.MISSING, field - SCANNER_FIELD_NUMBER);
         for (int index = 0; index < features.terms.size(); index++) {
-            long term = features.terms.get(index);
+            mask |= features.terms.get(index) == missingTerm ? MISSING_BIT : 0;
+        }
+        return mask;
+    }
+
+    private long computeTermMask(int kind, LongList terms) {
+        long mask = unconstrainedBitsByKind[kind];
+        for (int index = 0; index < terms.size(); index++) {
+            long term = terms.get(index);
             mask |= Terms.getKind(term) == kind ? bitsByKeySlot[getKeySlot(Terms.computeKey(term))] : 0;
-            mask |= term == missingTerm ? MISSING_BIT : 0;
         }
         return mask;
     }

@@ -120,7 +120,7 @@ final class ScanTerms {
     }
 
     /** Returns false, and adds nothing, unless the text is one code in ASCII. */
-    private static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
+    static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
         int codeStart = start;
         while (codeStart < end && isLabelByte(bytes[codeStart])) {
             codeStart++;

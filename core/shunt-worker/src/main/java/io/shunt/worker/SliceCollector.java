@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import io.shunt.protocol.codec.RowKeyList;
 import java.util.BitSet;
 import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.rules.ColumnFilter;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SliceCollector implements SliceSource.RowVisitor {
     private final ScanParser parser = new ScanParser();
     private final PageFilter filterCache = new PageFilter();
-    private final RowKeySet keys = new RowKeySet();
+    private final RowKeyList keys = new RowKeyList();
     private final RowKeySet listedKeys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
@@ -44,6 +45,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     }
 
     SliceReply buildReply() {
+        keys.removeRepeats();
         return SliceReply.newBuilder()
                 .setStatus(ScanPage.Status.COMPLETE)
                 .setDigest(keys.computeDigest())
@@ -53,6 +55,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
     }
 
     int getRowCount() {
+        keys.removeRepeats();
         return keys.size();
     }
 

@@ -42,13 +42,6 @@ public final class RowKeySet {
         }
     }
 
-    /** Appends the keys of {@code columns} at the first {@code count} of {@code rowIndexes}. */
-    public void appendRows(ScanColumns columns, int[] rowIndexes, int count) {
-        for (int index = 0; index < count; index++) {
-            append(columns.getKeyHigh(rowIndexes[index]), columns.getKeyLow(rowIndexes[index]));
-        }
-    }
-
     private void indexPendingKeys() {
         int end = indexedWordCount;
         for (int index = end; index < wordCount; index += 2) {

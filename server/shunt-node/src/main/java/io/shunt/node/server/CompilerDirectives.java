@@ -68,7 +68,7 @@ final class CompilerDirectives {
             "io/shunt/worker/Slice*.*",
             "io/shunt/query/execution/read/Recall*.*",
             "io/shunt/query/execution/result/Recall*.*",
-            "io/shunt/protocol/codec/RowKeySet.*",
+            "io/shunt/protocol/codec/RowKey*.*",
             "io/shunt/protocol/codec/ScanParser.*",
             "io/shunt/rules/DeltaIndex.isCandidate",
             "io/shunt/rules/RuleIndex.*atch*",
