@@ -248,7 +248,7 @@ final class Compactor {
         newTables.add(table);
         loop.schedule(DELETION_DELAY_NANOS, () -> {
             if (newTables.remove(table)) {
-                finished.sources.forEach(source -> store.deleteFile(source.file));
+                finished.sources.forEach(source -> store.purger.deleteFile(source.file));
             }
         });
         if (store.findDamagedFile() == null) {

@@ -59,7 +59,7 @@ public final class RetiredSegments {
             unreadableSegmentIds.add(segment.id);
         } else if (segment.equals(store.getSegments().get(segment.id))
                 && isRetired(segment)
-                && store.tryRemoveSegment(segment)) {
+                && store.purger.tryRemoveSegment(segment)) {
             store.index.subtract(delta);
         }
         deleteSegments(segment.id);
