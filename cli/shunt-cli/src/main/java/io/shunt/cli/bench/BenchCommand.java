@@ -21,7 +21,13 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Runs a workload on real processes and checks every answer. Exits with 1 after a violation.",
-        subcommands = {PrepareCommand.class, HostCommand.class, MergeCommand.class, NodeCommandsCommand.class})
+        subcommands = {
+            PrepareCommand.class,
+            HostCommand.class,
+            MergeCommand.class,
+            NodeCommandsCommand.class,
+            HistoryCommand.class
+        })
 public final class BenchCommand implements Callable<Integer> {
     private final Stack stack;
 

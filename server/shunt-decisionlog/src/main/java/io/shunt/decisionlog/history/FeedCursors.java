@@ -12,12 +12,12 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of a {@link FeedCursor}. It ends with a checksum, because a damaged position would skip records. */
-final class FeedCursors {
+public final class FeedCursors {
     private static final int MAX_LENGTH = 1 << 20;
 
     private FeedCursors() {}
 
-    static String encode(FeedCursor cursor) {
+    public static String encode(FeedCursor cursor) {
         byte[] content = cursor.toByteArray();
         return Base64.getUrlEncoder()
                 .withoutPadding()
