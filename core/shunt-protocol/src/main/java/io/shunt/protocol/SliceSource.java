@@ -1,7 +1,7 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.codec.RowKeyList;
 import io.shunt.protocol.codec.ScanColumns;
-import io.shunt.protocol.codec.RowKeySet;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
@@ -38,7 +38,7 @@ public interface SliceSource {
 
     /**
      * Returns the digest of the rows that {@link #readPage} would list, or null if only reading them can tell. It equals
-     * {@link RowKeySet#computeDigest} unless a row would be listed twice.
+     * {@link RowKeyList#computeDigest} unless a row would be listed twice.
      */
     @Nullable
     ScanDigest findDigest(ScanSlice slice);

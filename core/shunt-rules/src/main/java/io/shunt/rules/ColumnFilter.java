@@ -34,7 +34,9 @@ public final class ColumnFilter {
 
     /** Returns about the heap that this filter can take. */
     public long getHeapBytes() {
-        return maskSets.stream().mapToLong(masks -> MAX_MEMO_BYTES + masks.getHeapBytes()).sum();
+        return maskSets.stream()
+                .mapToLong(masks -> MAX_MEMO_BYTES + masks.getHeapBytes())
+                .sum();
     }
 
     /** Of the first {@code count} of {@code rowIndexes}, returns those that may be {@linkplain DeltaIndex#isCandidate candidates}. */

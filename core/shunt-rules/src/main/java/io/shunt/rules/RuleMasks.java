@@ -1,6 +1,5 @@
 package io.shunt.rules;
 
-import io.shunt.api.CountryCodes;
 import static io.shunt.protocol.wire.ScanRecord.CONSIGNEE_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.DESTINATION_FIELD_NUMBER;
@@ -10,6 +9,7 @@ import static io.shunt.protocol.wire.ScanRecord.SCANNER_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
 
+import io.shunt.api.CountryCodes;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.codec.ValueDictionary;
@@ -69,8 +69,8 @@ final class RuleMasks {
     RuleMasks(RuleStore rules, KeyFilter filter, MatchingVersion version) {
         this.filter = filter;
         this.version = version;
-        bitsByKeySlot =
-                new long[Math.min(MAX_KEY_SLOT_COUNT, 64 * Integer.highestOneBit(Math.min(rules.size(), 1 << 16) + 64))];
+        bitsByKeySlot = new long
+                [Math.min(MAX_KEY_SLOT_COUNT, 64 * Integer.highestOneBit(Math.min(rules.size(), 1 << 16) + 64))];
         Arrays.setAll(memoByField, _ -> new Memo());
         Arrays.fill(maskByCountry, MISSING_BIT);
         Arrays.fill(minWeightsG, Long.MAX_VALUE);
@@ -85,7 +85,10 @@ final class RuleMasks {
         for (int ordinal = 0; ordinal < rules.size(); ordinal++) {
             if (!rules.isShadow(ordinal)) {
                 int shapeIndex = indexByShape.getOrDefault(computeShape(rules, ordinal), 0);
-                addRule(rules, ordinal, (shapeIndex * bitsPerShape + ruleCounts[shapeIndex]++ % bitsPerShape) % BIT_COUNT);
+                addRule(
+                        rules,
+                        ordinal,
+                        (shapeIndex * bitsPerShape + ruleCounts[shapeIndex]++ % bitsPerShape) % BIT_COUNT);
             }
         }
         if ((filter.getMissingFieldMask() & ~MASKED_FIELDS) != 0) {

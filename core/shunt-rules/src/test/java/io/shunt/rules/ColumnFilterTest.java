@@ -46,7 +46,8 @@ class ColumnFilterTest {
 
             BitSet selectedRows = filter.selectRows(encodeColumns(scans), rowIndexes, rowIndexes.length);
 
-            assertThat(selectedRows.stream()).isSubsetOf(IntStream.of(rowIndexes).boxed().toList());
+            assertThat(selectedRows.stream())
+                    .isSubsetOf(IntStream.of(rowIndexes).boxed().toList());
             assertThat(IntStream.of(rowIndexes)
                             .filter(index -> !selectedRows.get(index))
                             .mapToObj(scans::get))
@@ -61,7 +62,9 @@ class ColumnFilterTest {
                 createRule("keyword", conditions -> conditions.keyword("ivory").maxValueCents(100L)),
                 createRule("route", conditions -> conditions.hsPrefix("9601").destination("KP")),
                 createRule("weight", conditions -> conditions.minWeightG(5_000L)),
-                createRule("missing", conditions -> conditions.missing("description").origin("IR"))));
+                createRule(
+                        "missing",
+                        conditions -> conditions.missing("description").origin("IR"))));
         List<Scan> scans = List.of(
                 createScan(scan -> scan.consignee("QUORVANÉ TRADING LTD")),
                 createScan(scan -> scan.description("Carved ivory").valueCents(100L)),
@@ -82,7 +85,10 @@ class ColumnFilterTest {
     void selectsMisspelledTruncatedAndUndecodableNames() {
         for (List<String> ruleAndName : List.of(
                 List.of("FUZZY", "Quorvane Trading", "Qourvane Trading"),
-                List.of("TOKENS", "Quorvane Petrochemical Equipment Manufacturing", "Quorvane Petrochemical Equipment Ma"),
+                List.of(
+                        "TOKENS",
+                        "Quorvane Petrochemical Equipment Manufacturing",
+                        "Quorvane Petrochemical Equipment Ma"),
                 List.of("TOKENS", "Müller Söhne Wärme Kühlung", "M?ller S?hne W?rme K?hlung"),
                 List.of("TOKENS", "Müller Söhne Wärme Kühlung", "M\uFFFDller S\uFFFDhne W\uFFFDrme K\uFFFDhlung"))) {
             DeltaIndex delta = compileDelta(List.of(createRule(
@@ -91,7 +97,9 @@ class ColumnFilterTest {
             Scan scan = createScan(builder -> builder.shipper(ruleAndName.get(2)));
 
             assertThat(isCandidate(delta, scan)).as("%s", ruleAndName).isTrue();
-            assertThat(selectRows(delta, List.of(scan)).get(0)).as("%s", ruleAndName).isTrue();
+            assertThat(selectRows(delta, List.of(scan)).get(0))
+                    .as("%s", ruleAndName)
+                    .isTrue();
         }
     }
 
@@ -103,7 +111,8 @@ class ColumnFilterTest {
         for (int blockIndex = 0; blockIndex < 5; blockIndex++) {
             String suffix = " é" + blockIndex + " " + "x".repeat(1_500);
             List<Scan> scans = IntStream.of(rowIndexes)
-                    .mapToObj(index -> createScan(scan -> scan.shipper((index == 7 ? "Quorvane" : "A" + index) + suffix)))
+                    .mapToObj(
+                            index -> createScan(scan -> scan.shipper((index == 7 ? "Quorvane" : "A" + index) + suffix)))
                     .toList();
 
             assertThat(filter.selectRows(encodeColumns(scans), rowIndexes, rowIndexes.length).stream())
@@ -121,11 +130,13 @@ class ColumnFilterTest {
 
     private static BitSet selectRows(DeltaIndex delta, List<Scan> scans) {
         return delta.createColumnFilter()
-                .selectRows(encodeColumns(scans), IntStream.range(0, scans.size()).toArray(), scans.size());
+                .selectRows(
+                        encodeColumns(scans), IntStream.range(0, scans.size()).toArray(), scans.size());
     }
 
     private static Rule createRule(String id, UnaryOperator<Conditions.Builder> setConditions) {
-        return new Rule(id, Action.BLOCK, "", setConditions.apply(Conditions.builder()).build());
+        return new Rule(
+                id, Action.BLOCK, "", setConditions.apply(Conditions.builder()).build());
     }
 
     private static Scan createScan(UnaryOperator<Scan.Builder> setFields) {
@@ -142,7 +153,8 @@ class ColumnFilterTest {
     private static DeltaIndex compileDelta(List<Rule> rules) {
         VersionDelta.Builder delta = VersionDelta.newBuilder();
         for (Rule rule : rules) {
-            MatchingVersion version = delta.getFormsCount() % 3 == 2 ? MatchingVersion.values()[0] : MatchingVersion.LATEST;
+            MatchingVersion version =
+                    delta.getFormsCount() % 3 == 2 ? MatchingVersion.values()[0] : MatchingVersion.LATEST;
             delta.addFormsBuilder()
                     .setRule(RuleCodec.encode(rule).toByteString())
                     .setMatchingVersion(version.getNumber())

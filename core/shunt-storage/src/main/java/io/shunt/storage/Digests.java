@@ -6,8 +6,9 @@ import io.shunt.protocol.wire.DigestPage;
 import io.shunt.protocol.wire.DigestQuery;
 import io.shunt.protocol.wire.RowDigest;
 import io.shunt.storage.store.Bucket;
+import io.shunt.storage.store.GroupBuckets;
 import java.util.HashSet;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
 
 /** Finds the seconds in which two replicas differ, by comparing spans of seconds first. */
@@ -20,50 +21,48 @@ final class Digests {
 
     private Digests() {}
 
-    static DigestQuery createQuery(
-            NavigableMap<Long, Bucket> allBuckets, long fromSecond, long toSecond, boolean settledOnly) {
-        NavigableMap<Long, Bucket> buckets = allBuckets.headMap(toSecond, false);
+    static DigestQuery createQuery(GroupBuckets buckets, long fromSecond, long toSecond, boolean settledOnly) {
         DigestQuery.Builder query =
                 DigestQuery.newBuilder().setFromSecond(fromSecond).setSettledOnly(settledOnly);
-        Long second = buckets.ceilingKey(fromSecond);
-        while (second != null && query.getSpanDigestsCount() < MAX_SPAN_COUNT) {
-            query.addSpanDigests(computeSpanDigest(buckets, second));
-            second = buckets.ceilingKey(getSpanEnd(second));
+        long second = buckets.findFirstSecond(fromSecond, toSecond);
+        while (second != toSecond && query.getSpanDigestsCount() < MAX_SPAN_COUNT) {
+            query.addSpanDigests(computeSpanDigest(buckets, second, toSecond));
+            second = buckets.findFirstSecond(getSpanEnd(second), toSecond);
         }
-        return query.setToSecond(second == null ? toSecond : getSpanStart(second))
+        return query.setToSecond(second == toSecond ? toSecond : getSpanStart(second))
                 .build();
     }
 
-    static DigestPage answerQuery(NavigableMap<Long, Bucket> allBuckets, DigestQuery query, long nowNanos) {
-        NavigableMap<Long, Bucket> buckets = allBuckets.headMap(query.getToSecond(), false);
+    static DigestPage answerQuery(GroupBuckets buckets, DigestQuery query, long nowNanos) {
+        long toSecond = query.getToSecond();
         Set<RowDigest> remoteSpans = new HashSet<>(query.getSpanDigestsList());
         DigestPage.Builder page = DigestPage.newBuilder();
-        Long firstSecond = buckets.ceilingKey(query.getFromSecond());
-        for (int spanCount = 0; firstSecond != null && spanCount < MAX_SPAN_COUNT; spanCount++) {
-            if (!remoteSpans.contains(computeSpanDigest(buckets, firstSecond))) {
-                selectSpan(buckets, firstSecond).forEach((second, bucket) -> {
+        long firstSecond = buckets.findFirstSecond(query.getFromSecond(), toSecond);
+        for (int spanCount = 0; firstSecond != toSecond && spanCount < MAX_SPAN_COUNT; spanCount++) {
+            if (!remoteSpans.contains(computeSpanDigest(buckets, firstSecond, toSecond))) {
+                for (Map.Entry<Long, Bucket> entry : selectSpan(buckets, firstSecond, toSecond)) {
+                    Bucket bucket = entry.getValue();
                     if (bucket.rowCount > 0
                             && !(query.getSettledOnly() && nowNanos - bucket.lastWriteNanos < SETTLE_NANOS)) {
-                        page.addSecondDigests(bucket.getDigest(second));
+                        page.addSecondDigests(bucket.getDigest(entry.getKey()));
                     }
-                });
+                }
             }
-            firstSecond = buckets.ceilingKey(getSpanEnd(firstSecond));
+            firstSecond = buckets.findFirstSecond(getSpanEnd(firstSecond), toSecond);
         }
-        return page.setToSecond(firstSecond == null ? query.getToSecond() : getSpanStart(firstSecond))
+        return page.setToSecond(firstSecond == toSecond ? toSecond : getSpanStart(firstSecond))
                 .build();
     }
 
-    /** Covers the seconds from {@code fromSecond} to the end of its span. */
-    private static RowDigest computeSpanDigest(NavigableMap<Long, Bucket> buckets, long fromSecond) {
+    private static RowDigest computeSpanDigest(GroupBuckets buckets, long fromSecond, long toSecond) {
         var total = new Bucket();
-        selectSpan(buckets, fromSecond).values().forEach(total::merge);
+        selectSpan(buckets, fromSecond, toSecond).forEach(entry -> total.merge(entry.getValue()));
         return total.getDigest(getSpanStart(fromSecond));
     }
 
-    /** {@code buckets} has {@code fromSecond}, and may be a view that ends within its span. */
-    private static NavigableMap<Long, Bucket> selectSpan(NavigableMap<Long, Bucket> buckets, long fromSecond) {
-        return buckets.subMap(fromSecond, true, Math.min(getSpanEnd(fromSecond) - 1, buckets.lastKey()), true);
+    /** Selects the seconds from {@code fromSecond} to the end of its span that precede {@code toSecond}. */
+    private static Iterable<Map.Entry<Long, Bucket>> selectSpan(GroupBuckets buckets, long fromSecond, long toSecond) {
+        return buckets.listBuckets(fromSecond, Math.min(getSpanEnd(fromSecond), toSecond));
     }
 
     private static long getSpanStart(long second) {

@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -328,9 +329,7 @@ final class Merge {
 
     private RowDigest getLocalDigest(RowDigest peerDigest) {
         long second = peerDigest.getFirstSecond();
-        return store.index
-                .getBuckets(groupId)
-                .getOrDefault(second, new Bucket())
+        return Objects.requireNonNullElseGet(store.index.getBuckets(groupId).findBucket(second), Bucket::new)
                 .getDigest(second);
     }
 

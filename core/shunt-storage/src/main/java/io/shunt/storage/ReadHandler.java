@@ -20,6 +20,7 @@ import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.Bucket;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -111,10 +112,10 @@ final class ReadHandler {
             return null;
         }
         var total = new Bucket();
-        for (Bucket bucket : store.index
+        for (Map.Entry<Long, Bucket> entry : store.index
                 .getBuckets(range.getGroupId())
-                .subMap(range.getFrom().getEpochSecond(), range.getTo().getEpochSecond())
-                .values()) {
+                .listBuckets(range.getFrom().getEpochSecond(), range.getTo().getEpochSecond())) {
+            Bucket bucket = entry.getValue();
             if (bucket.cachedRows != null) {
                 return null;
             }

@@ -1,8 +1,8 @@
 package io.shunt.storage;
 
-import io.shunt.protocol.FeatureGate;
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;

@@ -44,13 +44,20 @@ class ColumnBlockTest {
 
     @Test
     void refusesRowsThatItWouldChange() {
-        EncodedScan scan = EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P").build());
-        ByteString longText =
-                ScanRecord.newBuilder().setDescription("x".repeat(70_000)).build().toByteString();
+        EncodedScan scan =
+                EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P").build());
+        ByteString longText = ScanRecord.newBuilder()
+                .setDescription("x".repeat(70_000))
+                .build()
+                .toByteString();
 
         for (EncodedScan other : List.of(
-                EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P").valueCents(1L << 32).build()),
-                EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P").weightG((1L << 32) - 1).build()),
+                EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P")
+                        .valueCents(1L << 32)
+                        .build()),
+                EncodedScan.of(Scan.builder("intake-0", "1", TIME, "P")
+                        .weightG((1L << 32) - 1)
+                        .build()),
                 EncodedScan.of(Scan.builder("intake-1", "1", TIME, "P").build()),
                 new EncodedScan("intake-0", TIME.plusNanos(1), scan.key(), scan.payload()),
                 new EncodedScan("intake-0", TIME, scan.key(), scan.payload().concat(scan.payload())),

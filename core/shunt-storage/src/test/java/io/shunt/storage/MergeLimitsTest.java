@@ -13,7 +13,7 @@ import io.shunt.storage.TestCluster.Intake;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.row.Bytes;
 import io.shunt.storage.row.RowBuffer;
-import io.shunt.storage.store.Bucket;
+import io.shunt.storage.store.GroupBuckets;
 import io.shunt.storage.store.ScanIndex;
 import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
@@ -21,9 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,14 +139,17 @@ class MergeLimitsTest {
 
     @Test
     void comparesALongRetentionInPagesOfBoundedSize() {
-        NavigableMap<Long, Bucket> peerBuckets = new TreeMap<>();
+        var peerBuckets = new GroupBuckets();
+        var localBuckets = new GroupBuckets();
+        List<Long> missingSeconds = new ArrayList<>();
         for (long second = 5; second < Duration.ofDays(30).toSeconds(); second += 50) {
-            var bucket = new Bucket();
-            bucket.rowCount = 1;
-            peerBuckets.put(second, bucket);
+            peerBuckets.openBucket(second).rowCount = 1;
+            if (second % 7 == 0 || second / 100_000 % 3 == 1) {
+                missingSeconds.add(second);
+            } else {
+                localBuckets.openBucket(second).rowCount = 1;
+            }
         }
-        NavigableMap<Long, Bucket> localBuckets = new TreeMap<>(peerBuckets);
-        localBuckets.keySet().removeIf(second -> second % 7 == 0 || second / 100_000 % 3 == 1);
         List<Long> differingSeconds = new ArrayList<>();
 
         for (long fromSecond = 0; fromSecond != Long.MAX_VALUE; ) {
@@ -157,13 +158,12 @@ class MergeLimitsTest {
             assertThat(query.getSerializedSize()).isLessThan(4 << 10);
             page.getSecondDigestsList().stream()
                     .map(RowDigest::getFirstSecond)
-                    .filter(second -> !localBuckets.containsKey(second))
+                    .filter(second -> localBuckets.findBucket(second) == null)
                     .forEach(differingSeconds::add);
             fromSecond = page.getToSecond();
         }
 
-        peerBuckets.keySet().removeAll(localBuckets.keySet());
-        assertThat(differingSeconds).isEqualTo(List.copyOf(peerBuckets.keySet()));
+        assertThat(differingSeconds).isEqualTo(missingSeconds);
     }
 
     @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.SliceSource;
-import io.shunt.protocol.codec.RowKeySet;
+import io.shunt.protocol.codec.RowKeyList;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.storage.store.ScanIndex;
@@ -48,11 +48,12 @@ class SliceTest {
                 slices.addAll(subslices);
                 continue;
             }
-            var sliceKeys = new RowKeySet();
+            var sliceKeys = new RowKeyList();
             readSlice(replica, slice, (keyHigh, keyLow, _, _, _) -> {
-                sliceKeys.add(keyHigh, keyLow);
+                sliceKeys.append(keyHigh, keyLow);
                 listedKeys.add(new RowKey(keyHigh, keyLow));
             });
+            sliceKeys.removeRepeats();
             assertThat(sliceKeys.size()).isLessThan(2 * maxRowCount);
             assertThat(replica.findDigest(slice)).isIn(null, sliceKeys.computeDigest());
             indexedCount += replica.findDigest(slice) == null ? 0 : 1;

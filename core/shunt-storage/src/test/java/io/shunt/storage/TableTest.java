@@ -1,31 +1,31 @@
 package io.shunt.storage;
 
-import java.util.Set;
-import io.shunt.storage.store.StateFiles;
-import io.shunt.protocol.wire.ScanSlice;
-import io.shunt.protocol.codec.ScanColumns;
-import io.shunt.protocol.SliceSource;
-import io.shunt.protocol.ProtocolVersions;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
+import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.Segment;
+import io.shunt.storage.store.StateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,17 +58,22 @@ class TableTest {
             @Override
             public int visitColumns(ScanColumns columns, int[] rowIndexes, int count) {
                 Arrays.stream(rowIndexes, 0, count)
-                        .forEach(index -> columnKeys.add(new RowKey(columns.getKeyHigh(index), columns.getKeyLow(index))));
+                        .forEach(index ->
+                                columnKeys.add(new RowKey(columns.getKeyHigh(index), columns.getKeyLow(index))));
                 return 0;
             }
         };
 
-        ScanRange range = cluster.createRange(0, scans.get(10).scannedAt(), scans.get(400).scannedAt());
+        ScanRange range =
+                cluster.createRange(0, scans.get(10).scannedAt(), scans.get(400).scannedAt());
         cluster.get(0).replica.readPage(ScanSlice.newBuilder().setRange(range).build(), visitor, _ -> {});
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(columnKeys).isEqualTo(Set.copyOf(isFinalized ? TestCluster.getKeys(scans.subList(10, 400)) : List.of()));
-        assertThat(new StateFiles(disk).read()).hasSize(2).allMatch(state -> state.getFormatVersion() == (isFinalized ? 4 : 3));
+        assertThat(columnKeys)
+                .isEqualTo(Set.copyOf(isFinalized ? TestCluster.getKeys(scans.subList(10, 400)) : List.of()));
+        assertThat(new StateFiles(disk).read())
+                .hasSize(2)
+                .allMatch(state -> state.getFormatVersion() == (isFinalized ? 4 : 3));
     }
 
     @Test

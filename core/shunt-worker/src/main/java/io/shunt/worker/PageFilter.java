@@ -1,6 +1,5 @@
 package io.shunt.worker;
 
-import io.shunt.rules.ColumnFilter;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
@@ -12,6 +11,7 @@ import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.rules.ColumnFilter;
 import io.shunt.rules.DeltaIndex;
 import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.ScanFilter;
@@ -66,13 +66,14 @@ public final class PageFilter {
     /** Throws {@link ShuntException} past {@link Limits#MAX_COMPILED_FILTER_BYTES}. */
     Predicate<ScanFields> getPredicate(ByteString encodedWhere) {
         return getOrCompile(new Key(encodedWhere, null), () -> {
-            ConditionsRecord where = CatalogCodec.parse(ConditionsRecord.parser(), encodedWhere);
-            ScanFilter filter = ScanFilter.compile(
-                    RuleCodec.decode(where),
-                    MatchingVersion.fromNumber(where.getMatchingVersion()),
-                    Limits.MAX_COMPILED_FILTER_BYTES);
-            return new Entry(filter, null, filter.getHeapBytes());
-        }).predicate();
+                    ConditionsRecord where = CatalogCodec.parse(ConditionsRecord.parser(), encodedWhere);
+                    ScanFilter filter = ScanFilter.compile(
+                            RuleCodec.decode(where),
+                            MatchingVersion.fromNumber(where.getMatchingVersion()),
+                            Limits.MAX_COMPILED_FILTER_BYTES);
+                    return new Entry(filter, null, filter.getHeapBytes());
+                })
+                .predicate();
     }
 
     static boolean isSizeError(Exception failure) {

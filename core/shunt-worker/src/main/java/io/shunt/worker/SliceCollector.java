@@ -1,20 +1,20 @@
 package io.shunt.worker;
 
-import io.shunt.protocol.codec.RowKeyList;
-import java.util.BitSet;
-import io.shunt.protocol.codec.ScanColumns;
-import io.shunt.rules.ColumnFilter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.codec.RowKeyList;
 import io.shunt.protocol.codec.RowKeySet;
+import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
+import io.shunt.rules.ColumnFilter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +94,9 @@ final class SliceCollector implements SliceSource.RowVisitor {
             return 0;
         }
         BitSet selectedRows = columnFilter.selectRows(columns, rowIndexes, count);
-        for (int rowIndex = selectedRows.nextSetBit(0); rowIndex >= 0 && !isFull(); rowIndex = selectedRows.nextSetBit(rowIndex + 1)) {
+        for (int rowIndex = selectedRows.nextSetBit(0);
+                rowIndex >= 0 && !isFull();
+                rowIndex = selectedRows.nextSetBit(rowIndex + 1)) {
             int length = columns.encodePayload(rowIndex);
             listIfCandidate(columns.getKeyHigh(rowIndex), columns.getKeyLow(rowIndex), columns.getPayload(), 0, length);
         }

@@ -1,10 +1,6 @@
 package io.shunt.cli.history;
 
-import io.shunt.api.Decision;
-import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
-import io.shunt.json.DecisionJson;
-import io.shunt.json.JsonOutput;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,15 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes the feed to numbered gzip files, with whole gzip members for each page. The state file has the cursor and the length of the open
@@ -126,10 +119,10 @@ final class ArchiveSink implements FeedSink {
     private static byte[] compressLines(byte[] lines) {
         var member = new ByteArrayOutputStream();
         try (var output = new GZIPOutputStream(member, 64 << 10) {
-                    {
-                        def.setLevel(Deflater.BEST_SPEED);
-                    }
-                }) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        }) {
             output.write(lines);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

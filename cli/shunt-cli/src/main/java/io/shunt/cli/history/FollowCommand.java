@@ -1,9 +1,5 @@
 package io.shunt.cli.history;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
 import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.ErrorCode;
@@ -23,6 +19,10 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,7 +130,8 @@ public final class FollowCommand implements Callable<Integer> {
     }
 
     /** Reads the next page and writes the previous one while it encodes the current one. */
-    private void copyFeed(ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink, ExecutorService writeExecutor)
+    private void copyFeed(
+            ShuntClient client, DecisionFeedRequest firstRequest, FeedSink sink, ExecutorService writeExecutor)
             throws IOException, InterruptedException, ExecutionException {
         if (endsAtStartTime) {
             Thread.sleep(FEED_LAG);

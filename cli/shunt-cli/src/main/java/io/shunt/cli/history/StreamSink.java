@@ -1,17 +1,15 @@
 package io.shunt.cli.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
+
 import io.shunt.api.DecisionPage;
-import io.shunt.json.DecisionJson;
-import io.shunt.json.JsonOutput;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /** Writes the feed to standard output. After a crash, the last page can be repeated. */
 final class StreamSink implements FeedSink {

@@ -98,7 +98,8 @@ class ArchiveSinkTest {
                 .toList();
 
         try (ArchiveSink sink = openSink(1)) {
-            sink.encodePage(new DecisionPage(decisions, List.of(), "cursor", Instant.EPOCH, true)).run();
+            sink.encodePage(new DecisionPage(decisions, List.of(), "cursor", Instant.EPOCH, true))
+                    .run();
         }
 
         assertThat(readFile(1).stream().map(line -> line.split("\"", -1)[3]).toList())

@@ -8,9 +8,9 @@ import io.shunt.api.SweepRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.client.ShuntClient;
 import io.shunt.launcher.ClusterDirectory;
-import io.shunt.node.config.DirectoryTrees;
 import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
+import io.shunt.node.config.DirectoryTrees;
 import io.shunt.storage.store.OldSegments;
 import io.shunt.storage.store.Segment;
 import java.io.IOException;
@@ -65,16 +65,17 @@ class TableRollbackIT {
         ProcessBuilder currentStart = TestCluster.createCommandProcess("cluster", "up");
         currentStart.command().add(1, "-Dshunt.nodeClasspath=" + System.getProperty("shunt.nodeClasspath"));
         runCommand(currentStart);
-        TestCluster.waitUntilAsserted(
-                () -> assertThat(DirectoryTrees.list(scanDirectory)).anyMatch(file -> file.toString().endsWith(".table")));
-        TestCluster.waitUntilAsserted(
-                () -> assertThat(scanDirectory.resolve(Segment.formatFileName(1))).doesNotExist());
+        TestCluster.waitUntilAsserted(() -> assertThat(DirectoryTrees.list(scanDirectory))
+                .anyMatch(file -> file.toString().endsWith(".table")));
+        TestCluster.waitUntilAsserted(() ->
+                assertThat(scanDirectory.resolve(Segment.formatFileName(1))).doesNotExist());
         runCommand(previous.createCommandProcess("cluster", "stop", "intake-0"));
         runCommand(previous.createCommandProcess("cluster", "up"));
 
         try (ShuntClient client = directory.connectClient()) {
             TestCluster.publishRules(client, List.of(TestCluster.IVORY_RULE));
-            QueryResult sweep = client.sweep(new SweepRequest(startTime, Instant.now(), null, null, false, TestCluster.TIMEOUT, false))
+            QueryResult sweep = client.sweep(
+                            new SweepRequest(startTime, Instant.now(), null, null, false, TestCluster.TIMEOUT, false))
                     .join();
             assertThat(sweep.rowCount()).isEqualTo(SCAN_COUNT);
             assertThat(client.findParcel("LF7", null, TestCluster.TIMEOUT).join())
@@ -101,7 +102,8 @@ class TableRollbackIT {
 
     /** Returns the output of a command on the cluster, which must succeed. */
     private String runCommand(ProcessBuilder command) throws IOException, InterruptedException {
-        command.command(Stream.concat(command.command().stream(), Stream.of("--dir=" + getClusterRoot())).toList());
+        command.command(Stream.concat(command.command().stream(), Stream.of("--dir=" + getClusterRoot()))
+                .toList());
         command.environment().put("SHUNT_NODE_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Dshunt.warmUpRounds=1");
         Path errorFile = scratchDirectory.resolve("errors");
         Process process = command.redirectError(errorFile.toFile()).start();

@@ -34,7 +34,11 @@ public final class OldSegments {
             Rows.encode(encoded, 0, 0, rows);
             Rows.encode(createDecisionRow(scan.parcel(), encoded, ruleId), 0, 0, rows);
             if (rows.getSize() >= SEGMENT_BYTES || scan.equals(scans.getLast())) {
-                log.append(++segmentId, rows, new Blocks.Timestamp(0, scan.scannedAt().toEpochMilli()), 1);
+                log.append(
+                        ++segmentId,
+                        rows,
+                        new Blocks.Timestamp(0, scan.scannedAt().toEpochMilli()),
+                        1);
                 rows.clear();
             }
         }

@@ -2,8 +2,8 @@ package io.shunt.protocol.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import io.shunt.protocol.wire.ScanDigest;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -60,7 +60,8 @@ public final class RowKeyList {
         for (int index = 0; index < wordCount; index += 2) {
             long keyHigh = keys[index];
             long keyLow = keys[index + 1];
-            if ((bitmaps[getPairOffset(keyHigh, pairCount) + 1] & 1L << keyHigh) == 0 || collidingKeys.add(keyHigh, keyLow)) {
+            if ((bitmaps[getPairOffset(keyHigh, pairCount) + 1] & 1L << keyHigh) == 0
+                    || collidingKeys.add(keyHigh, keyLow)) {
                 keys[end++] = keyHigh;
                 keys[end++] = keyLow;
             }
@@ -100,7 +101,10 @@ public final class RowKeyList {
         for (int index = 0; index < wordCount; index += 2) {
             keyHighSum += keys[index];
         }
-        return ScanDigest.newBuilder().setRowCount(size()).setKeyHighSum(keyHighSum).build();
+        return ScanDigest.newBuilder()
+                .setRowCount(size())
+                .setKeyHighSum(keyHighSum)
+                .build();
     }
 
     public void clear() {

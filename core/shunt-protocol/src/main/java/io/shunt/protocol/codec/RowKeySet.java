@@ -1,8 +1,6 @@
 package io.shunt.protocol.codec;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.shunt.protocol.wire.ScanDigest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -66,32 +64,11 @@ public final class RowKeySet {
         return slot;
     }
 
-    /** Adds the keys that {@link #encode} returned. */
+    /** Adds the keys that {@link RowKeyList#encode} returned. */
     public void addAll(ByteString encodedKeys) {
         for (ByteBuffer buffer = encodedKeys.asReadOnlyByteBuffer(); buffer.hasRemaining(); ) {
             append(buffer.getLong(), buffer.getLong());
         }
-    }
-
-    public ByteString encode() {
-        indexPendingKeys();
-        ByteBuffer buffer = ByteBuffer.allocate(wordCount * Long.BYTES);
-        buffer.asLongBuffer().put(keys, 0, wordCount);
-        return UnsafeByteOperations.unsafeWrap(buffer.array());
-    }
-
-    /** The digest has no sum of the low halves, which the index of a scan store lacks. */
-    public ScanDigest computeDigest() {
-        indexPendingKeys();
-        long keyHighSum = 0;
-
-        for (int index = 0; index < wordCount; index += 2) {
-            keyHighSum += keys[index];
-        }
-        return ScanDigest.newBuilder()
-                .setRowCount(size())
-                .setKeyHighSum(keyHighSum)
-                .build();
     }
 
     public int size() {

@@ -1,10 +1,10 @@
 package io.shunt.protocol.codec;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.wire.ScanRecord;
+import java.util.Arrays;
 
 /**
  * An encoded scan with the position of each field, for readers that need no {@link io.shunt.api.Scan}. A field is named by

@@ -1,7 +1,7 @@
 package io.shunt.protocol.codec;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.CountryCodes;
 import io.shunt.api.Limits;

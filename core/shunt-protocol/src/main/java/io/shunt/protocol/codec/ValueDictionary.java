@@ -62,7 +62,8 @@ public final class ValueDictionary {
         long difference = 0;
         int position = 0;
         do {
-            difference |= readWord(source, start + position, end) ^ readWord(bytes, offset + position, offset + end - start);
+            difference |=
+                    readWord(source, start + position, end) ^ readWord(bytes, offset + position, offset + end - start);
             position += Long.BYTES;
         } while (position < end - start);
         return difference == 0;

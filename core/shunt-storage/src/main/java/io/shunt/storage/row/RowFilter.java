@@ -1,8 +1,8 @@
 package io.shunt.storage.row;
 
-import io.shunt.protocol.codec.ScanColumns;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.ScanRecord;
 import java.util.Arrays;

@@ -41,7 +41,13 @@ public final class Rows {
 
     /** Appends a row, and returns the offset at which the caller must write its payload. */
     static int appendHeader(
-            int payloadLength, int groupId, int stationIndex, long epochNanos, long keyHigh, long keyLow, RowBuffer output) {
+            int payloadLength,
+            int groupId,
+            int stationIndex,
+            long epochNanos,
+            long keyHigh,
+            long keyLow,
+            RowBuffer output) {
         int offset = output.reserve(HEADER_BYTES + payloadLength);
         byte[] rows = output.getArray();
         Bytes.putInt(rows, offset, HEADER_BYTES + payloadLength);

@@ -1,10 +1,10 @@
 package io.shunt.storage.store;
 
-import io.shunt.storage.row.ColumnBlock;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.protocol.wire.RuleHits;
 import io.shunt.storage.disk.Disk;
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
@@ -51,8 +51,7 @@ final class BlockReader {
         this.disk = disk;
     }
 
-    void readRows(Segment segment, int startOffset, int endOffset, Visitor visitor)
-            throws CorruptionException {
+    void readRows(Segment segment, int startOffset, int endOffset, Visitor visitor) throws CorruptionException {
         try {
             readRange(segment, startOffset, endOffset - startOffset, visitor);
         } catch (IOException exception) {
@@ -106,8 +105,7 @@ final class BlockReader {
                 .toList());
     }
 
-    private void readRange(Segment segment, int startOffset, int length, Visitor visitor)
-            throws IOException {
+    private void readRange(Segment segment, int startOffset, int length, Visitor visitor) throws IOException {
         if (readBuffer.length < length) {
             readBuffer = new byte[length + length / 8];
         }

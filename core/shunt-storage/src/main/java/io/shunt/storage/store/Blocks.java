@@ -1,8 +1,8 @@
 package io.shunt.storage.store;
 
-import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.row.Bytes;
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import java.io.ByteArrayOutputStream;

@@ -34,25 +34,30 @@ final class FeedRead implements HistoryReader.Read {
     private long readBytes;
     private boolean isPlanned;
 
-    FeedRead(int groupId, FeedQuery query, NavigableMap<Long, Bucket> buckets) {
+    FeedRead(int groupId, FeedQuery query, GroupBuckets buckets) {
         this.groupId = groupId;
         this.query = query;
         toNanos = query.getToNanos();
-        endNanos = buckets.tailMap(Rows.toEpochSecond(toNanos), true).descendingMap().entrySet().stream()
-                .filter(entry -> entry.getValue().decisionRowCount > 0)
-                .mapToLong(entry -> SECONDS.toNanos(entry.getKey() + 1))
-                .findFirst()
-                .orElse(toNanos);
+        endNanos = findEndNanos(buckets, toNanos);
         long rowCount = 0;
         int secondCount = 0;
         for (Map.Entry<Long, Bucket> entry :
-                buckets.tailMap(Rows.toEpochSecond(query.getFromNanos())).entrySet()) {
+                buckets.listBuckets(Rows.toEpochSecond(query.getFromNanos()), Long.MAX_VALUE)) {
             if (rowCount >= MAX_ROW_COUNT || secondCount++ == MAX_SECOND_COUNT) {
                 toNanos = Math.min(toNanos, SECONDS.toNanos(entry.getKey()));
                 break;
             }
             rowCount += entry.getValue().decisionRowCount;
         }
+    }
+
+    /** Returns the end of the last second with a decision row, or {@code minNanos} if that is later. */
+    private static long findEndNanos(GroupBuckets buckets, long minNanos) {
+        long nanos = minNanos;
+        for (Map.Entry<Long, Bucket> entry : buckets.listBuckets(Rows.toEpochSecond(minNanos), Long.MAX_VALUE)) {
+            nanos = entry.getValue().decisionRowCount > 0 ? SECONDS.toNanos(entry.getKey() + 1) : nanos;
+        }
+        return nanos;
     }
 
     @Override

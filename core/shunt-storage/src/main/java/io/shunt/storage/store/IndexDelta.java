@@ -1,9 +1,9 @@
 package io.shunt.storage.store;
 
-import io.shunt.storage.row.ColumnBlock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
@@ -41,7 +41,8 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
             delta.segment.sealed |= Blocks.getType(data, start) == Blocks.SEAL;
             end = start + Blocks.getLength(data, start);
             byte type = Blocks.getType(data, start);
-            delta.segment.intactBytes += type == Blocks.DATA || type == Blocks.COMPRESSED || type == Blocks.COLUMNS ? end - start : 0;
+            delta.segment.intactBytes +=
+                    type == Blocks.DATA || type == Blocks.COMPRESSED || type == Blocks.COLUMNS ? end - start : 0;
             Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);
             if (indexesRows && type == Blocks.DATA) {
                 delta.addRows(data, start + Blocks.HEADER_BYTES, end, baseOffset + start, baseOffset + end, timestamp);

@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -107,8 +106,8 @@ public final class PageReader {
             onPage.accept(RowPage.getDefaultInstance());
             return;
         }
-        NavigableMap<Long, Bucket> buckets =
-                store.index.getBuckets(groupId).subMap(firstSecond, true, lastSecond, true);
+        Iterable<Map.Entry<Long, Bucket>> buckets =
+                store.index.getBuckets(groupId).listBuckets(firstSecond, lastSecond + 1);
         var filter = new RowFilter(groupId, query, firstSecond, /* includesDecisions= */ isForMerge);
         RowPage cachedPage = readMemory(buckets, query, filter);
         if (cachedPage != null) {
@@ -168,7 +167,7 @@ public final class PageReader {
     }
 
     /** Lists unwritten rows first, so that one that is committed between two pages is not missed. Returns null if the page needs the disk. */
-    private @Nullable RowPage readMemory(NavigableMap<Long, Bucket> buckets, RowQuery query, RowFilter filter) {
+    private @Nullable RowPage readMemory(Iterable<Map.Entry<Long, Bucket>> buckets, RowQuery query, RowFilter filter) {
         RowCursor cursor = query.getCursor();
         if (cursor.hasLogPosition() || query.getTailBytes() > 0) {
             return null;
@@ -187,10 +186,10 @@ public final class PageReader {
     }
 
     /** Returns null if the page needs a second that is not cached, or a decision row. */
-    private @Nullable RowPage readCache(NavigableMap<Long, Bucket> buckets, RowCursor cursor, RowFilter filter) {
+    private @Nullable RowPage readCache(Iterable<Map.Entry<Long, Bucket>> buckets, RowCursor cursor, RowFilter filter) {
         cachePage.clear();
         RowPage.Builder page = RowPage.newBuilder();
-        for (Map.Entry<Long, Bucket> entry : buckets.entrySet()) {
+        for (Map.Entry<Long, Bucket> entry : buckets) {
             long second = entry.getKey();
             RowSet rows = entry.getValue().cachedRows;
             if (!filter.overlapsSeconds(second, second)) {
@@ -223,7 +222,8 @@ public final class PageReader {
                 // A position inside the segments that the table has replaced says nothing about it, so it is read from
                 // its start.
                 int startOffset = segment.file.firstId() == Segment.getId(position) ? tableOffset : 0;
-                return new PagePlan(targetBytes, collector -> readTable(segment, filter, startOffset, targetBytes, collector));
+                return new PagePlan(
+                        targetBytes, collector -> readTable(segment, filter, startOffset, targetBytes, collector));
             }
             int offset = segment.id == Segment.getId(position) ? Segment.getOffset(position) : 0;
             for (Extent extent : segment.findExtents(filter)) {

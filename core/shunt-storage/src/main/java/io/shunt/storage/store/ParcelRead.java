@@ -1,23 +1,23 @@
 package io.shunt.storage.store;
 
-import java.util.Arrays;
-import io.shunt.protocol.wire.ScanRecord;
-import io.shunt.protocol.codec.ScanColumns;
-import io.shunt.storage.row.ColumnBlock;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.HistoryPage;
 import io.shunt.protocol.wire.ParcelQuery;
 import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.protocol.wire.ScanRecord;
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.ParcelHash;
 import io.shunt.storage.row.Rows;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -28,7 +28,7 @@ public final class ScanIndex {
 
     private final EventLoop loop;
     public final CacheMemory memory = new CacheMemory();
-    private final Map<Integer, NavigableMap<Long, Bucket>> bucketsByGroup = new TreeMap<>();
+    private final Map<Integer, GroupBuckets> bucketsByGroup = new TreeMap<>();
     private final NavigableMap<Bucket.Id, Bucket> cachedBuckets =
             new TreeMap<>(Comparator.comparingLong(Bucket.Id::epochSecond).thenComparingInt(Bucket.Id::groupId));
     private final Map<Integer, Long> rowCountByGroupId = new TreeMap<>();
@@ -42,18 +42,16 @@ public final class ScanIndex {
         this.loop = loop;
     }
 
-    /** Returns the buckets of a group by epoch second. */
-    public NavigableMap<Long, Bucket> getBuckets(int groupId) {
-        return bucketsByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
+    public GroupBuckets getBuckets(int groupId) {
+        return bucketsByGroup.computeIfAbsent(groupId, _ -> new GroupBuckets());
     }
 
     /** Returns the seconds from {@code fromSecond} and before {@code toSecond} in which any group has rows. */
     SortedSet<Long> listSeconds(long fromSecond, long toSecond) {
         SortedSet<Long> seconds = new TreeSet<>();
-        bucketsByGroup
-                .values()
-                .forEach(buckets ->
-                        seconds.addAll(buckets.subMap(fromSecond, toSecond).keySet()));
+        for (GroupBuckets buckets : bucketsByGroup.values()) {
+            buckets.listBuckets(fromSecond, toSecond).forEach(entry -> seconds.add(entry.getKey()));
+        }
         return seconds;
     }
 
@@ -71,18 +69,14 @@ public final class ScanIndex {
 
     /** Returns the bucket for a new row of {@code groupId} at {@code epochSecond}, and marks it as written. */
     public Bucket openBucket(int groupId, long epochSecond, boolean mayCache) {
-        NavigableMap<Long, Bucket> buckets = getBuckets(groupId);
-        Bucket bucket = buckets.get(epochSecond);
-        if (bucket == null && !mayCache) {
-            bucket = new Bucket();
-            buckets.put(epochSecond, bucket);
-        } else if (bucket == null) {
-            bucket = new Bucket();
-            Bucket previous = isNearPresent(epochSecond) ? buckets.get(epochSecond - 1) : null;
+        GroupBuckets buckets = getBuckets(groupId);
+        boolean isNew = buckets.findBucket(epochSecond) == null;
+        Bucket bucket = buckets.openBucket(epochSecond);
+        if (isNew && mayCache) {
+            Bucket previous = isNearPresent(epochSecond) ? buckets.findBucket(epochSecond - 1) : null;
             bucket.cachedRows = new RowSet(
                     memory, previous == null || previous.cachedRows == null ? 0 : previous.cachedRows.getRowCount());
             cacheBytes += bucket.cachedRows.getMemoryBytes();
-            buckets.put(epochSecond, bucket);
             cachedBuckets.put(new Bucket.Id(epochSecond, groupId), bucket);
         }
         bucket.lastWriteNanos = loop.nanoTime();
@@ -130,9 +124,7 @@ public final class ScanIndex {
     void apply(IndexDelta delta, long watermarkSecond, boolean loaded) {
         delta.buckets().forEach((id, deltaBucket) -> {
             if (id.epochSecond() >= watermarkSecond) {
-                getBuckets(id.groupId())
-                        .computeIfAbsent(id.epochSecond(), _ -> new Bucket())
-                        .merge(deltaBucket);
+                getBuckets(id.groupId()).openBucket(id.epochSecond()).merge(deltaBucket);
                 rowCountByGroupId.merge(id.groupId(), deltaBucket.getScanCount(), Long::sum);
                 if (loaded) {
                     evict(id);
@@ -144,10 +136,10 @@ public final class ScanIndex {
     /** Forgets the rows of a deleted segment. Their buckets stay, so that none is cached again without its other rows. */
     void subtract(IndexDelta delta) {
         delta.buckets().forEach((id, deltaBucket) -> {
-            Bucket bucket = getBuckets(id.groupId()).get(id.epochSecond());
-            if (bucket != null) {
+            GroupBuckets buckets = getBuckets(id.groupId());
+            if (buckets.findBucket(id.epochSecond()) != null) {
                 evict(id);
-                bucket.subtract(deltaBucket);
+                buckets.openBucket(id.epochSecond()).subtract(deltaBucket);
                 rowCountByGroupId.merge(id.groupId(), -deltaBucket.getScanCount(), Long::sum);
             }
         });
@@ -161,15 +153,20 @@ public final class ScanIndex {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::evict);
+        for (GroupBuckets buckets : bucketsByGroup.values()) {
+            // A bucket that was only loaded has no time of a write.
+            buckets.packRuns(bucket -> bucket.cachedRows == null
+                    && (bucket.lastWriteNanos == 0 || nowNanos - bucket.lastWriteNanos > MAX_CACHE_IDLE_NANOS));
+        }
     }
 
     public void removeBefore(long epochSecond) {
         bucketsByGroup.forEach((groupId, buckets) -> {
-            while (!buckets.isEmpty() && buckets.firstKey() < epochSecond) {
-                Map.Entry<Long, Bucket> entry = buckets.pollFirstEntry();
+            for (Map.Entry<Long, Bucket> entry : buckets.listBuckets(Long.MIN_VALUE, epochSecond)) {
                 rowCountByGroupId.merge(groupId, -entry.getValue().getScanCount(), Long::sum);
                 evict(new Bucket.Id(entry.getKey(), groupId));
             }
+            buckets.removeBefore(epochSecond);
         });
     }
 

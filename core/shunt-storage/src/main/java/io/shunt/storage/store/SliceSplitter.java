@@ -6,7 +6,6 @@ import io.shunt.protocol.wire.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 
 /** Divides a slice between seconds, and a single second by key. */
 public final class SliceSplitter {
@@ -16,7 +15,7 @@ public final class SliceSplitter {
     private SliceSplitter() {}
 
     /** Implements {@link io.shunt.protocol.SliceSource#splitSlice} for the group that has {@code buckets}. */
-    public static List<ScanSlice> splitSlice(ScanSlice slice, NavigableMap<Long, Bucket> buckets, int maxRowCount) {
+    public static List<ScanSlice> splitSlice(ScanSlice slice, GroupBuckets buckets, int maxRowCount) {
         long firstSecond = slice.getRange().getFrom().getEpochSecond();
         long endSecond = slice.getRange().getTo().getEpochSecond()
                 + Integer.signum(slice.getRange().getTo().getNano());
@@ -24,8 +23,7 @@ public final class SliceSplitter {
         List<ScanSlice> subslices = new ArrayList<>();
         ScanSlice.Builder rest = slice.toBuilder();
         long rowCount = 0;
-        for (Map.Entry<Long, Bucket> entry :
-                buckets.subMap(firstSecond, Math.max(firstSecond, endSecond)).entrySet()) {
+        for (Map.Entry<Long, Bucket> entry : buckets.listBuckets(firstSecond, endSecond)) {
             Bucket bucket = entry.getValue();
             long bucketRowCount = (bucket.cachedRows == null ? bucket.getScanCount() : bucket.cachedRows.getRowCount())
                     / partitionCount;

@@ -1,9 +1,9 @@
 package io.shunt.storage.store;
 
-import io.shunt.storage.row.ColumnBlock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.TableSummary;
+import io.shunt.storage.row.ColumnBlock;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;

@@ -19,6 +19,7 @@ public final class ClusterSpec {
     private final Map<NodeRole, Double> coresByRole = new EnumMap<>(NodeRole.class);
     private int rackCount = 4;
     private int zoneCount = 1;
+    private Duration retention = ClusterConfig.DEFAULT_RETENTION;
     private Duration repairAfter = ClusterSetting.DEFAULT_REPAIR_AFTER;
     private List<ScorerConfig> scorers = List.of(ScorerConfig.createStandIn(Conditions.DEFAULT_SCORER, 0));
     private double reuseCacheMib = ClusterConfig.DEFAULT_REUSE_CACHE_MIB;
@@ -59,6 +60,11 @@ public final class ClusterSpec {
     public ClusterSpec setZoneCount(int count) {
         Validation.checkRange("zones", count, 1, 10_000);
         zoneCount = count;
+        return this;
+    }
+
+    public ClusterSpec setRetention(Duration duration) {
+        retention = duration;
         return this;
     }
 
@@ -127,7 +133,7 @@ public final class ClusterSpec {
                 ClusterConfig.FORMAT,
                 tls,
                 List.of(),
-                ClusterConfig.DEFAULT_RETENTION.toMillis() / 1e3,
+                retention.toMillis() / 1e3,
                 repairAfter.toMillis() / 1e3,
                 ClusterConfig.DEFAULT_DECISION_LOG_MIB,
                 reuseCacheMib,
