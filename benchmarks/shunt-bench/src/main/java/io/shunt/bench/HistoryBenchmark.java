@@ -100,10 +100,13 @@ public final class HistoryBenchmark {
 
     private void runPhases() throws IOException, InterruptedException {
         ClusterDirectory directory = cluster.getDirectory();
+        // A new catalog refuses to start beside nodes that have data.
+        startNodes(directory.getNodeIds());
+        processes.stop(replicaIds);
         history.writeTables(replicaIds.stream()
                 .map(id -> directory.getDataDirectory(id).resolve("scans"))
                 .toList());
-        startNodes(directory.getNodeIds());
+        startNodes(replicaIds);
         try (ShuntClient client = directory.connectClient()) {
             List<Rule> rules = new RuleGenerator(workload.seed())
                     .createRules(workload.rules().count());

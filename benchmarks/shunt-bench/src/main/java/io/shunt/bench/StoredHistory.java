@@ -1,12 +1,12 @@
 package io.shunt.bench;
 
+import java.nio.file.DirectoryStream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Conditions;
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
-import io.shunt.node.config.DirectoryTrees;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.wire.QueryDecisions;
@@ -62,9 +62,10 @@ final class StoredHistory {
         Path firstDirectory = scanDirectories.getFirst();
         IntStream.rangeClosed(1, tableCount).parallel().forEach(number -> writeTable(firstDirectory, number));
         for (Path directory : scanDirectories.subList(1, scanDirectories.size())) {
-            Files.createDirectories(directory);
-            for (Path file : DirectoryTrees.list(firstDirectory)) {
-                Files.createLink(directory.resolve(file.getFileName()), file);
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(firstDirectory, "*.table")) {
+                for (Path file : files) {
+                    Files.createLink(directory.resolve(file.getFileName()), file);
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ import io.shunt.storage.row.Rows;
 import java.io.IOException;
 import java.util.List;
 
-/** Writes a table for an intake node that has never run, so that a benchmark need not send it days of rows. */
+/** Writes a table for a stopped intake node that has no segment, so that a benchmark need not send it days of rows. */
 public final class OfflineTable {
     private OfflineTable() {}
 
