@@ -1,6 +1,5 @@
 package io.shunt.bench;
 
-import java.nio.file.DirectoryStream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import io.shunt.workload.Workload;
 import io.shunt.workload.generator.ScanGenerator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class ColumnFilter {
     /** Bounds the heap of the memos for one matching version. */
-    private static final long MAX_MEMO_BYTES = 4 << 20;
+    private static final long MAX_MEMO_BYTES = 768 << 10;
 
     private final List<RuleMasks> maskSets;
 

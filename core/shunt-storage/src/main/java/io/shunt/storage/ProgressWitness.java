@@ -129,7 +129,7 @@ public final class ProgressWitness implements Component {
             return;
         }
         isDirty = false;
-        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.FORMAT_VERSION);
+        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.ROW_FORMAT_VERSION);
         progressByNodeId.keySet().forEach(nodeId -> builder.putProgressByNodeId(nodeId, createProgress(nodeId)));
         StoreState state = builder.build();
         executor.submit(

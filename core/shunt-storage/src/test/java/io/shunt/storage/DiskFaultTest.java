@@ -251,14 +251,14 @@ class DiskFaultTest {
     @Test
     void leavesADiskOfANewerFormatUntouched() throws IOException {
         var disk = new MemoryDisk();
-        new StateFiles(disk).write(StoreState.newBuilder().setFormatVersion(4).build());
+        new StateFiles(disk).write(StoreState.newBuilder().setFormatVersion(5).build());
         byte[] content = disk.read("state-0", 0, 4096);
 
         Intake intake = cluster.restart(0, disk);
         cluster.store(cluster.createScans(1));
         cluster.runFor(Duration.ofSeconds(5));
 
-        assertThat(intake.replica.getUnreadyReason()).contains("format_version=4, expected at most 3");
+        assertThat(intake.replica.getUnreadyReason()).contains("format_version=5, expected at most 4");
         assertThat(disk.listFiles()).containsExactly("state-0", "state-1");
         assertThat(disk.read("state-0", 0, 4096)).isEqualTo(content);
     }

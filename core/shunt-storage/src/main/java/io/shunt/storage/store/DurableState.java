@@ -46,7 +46,7 @@ public final class DurableState {
     /** The lease that the previous process left. */
     long restoredFeedLeaseNanos;
 
-    private int formatVersion = StateFiles.FORMAT_VERSION;
+    private int formatVersion = StateFiles.ROW_FORMAT_VERSION;
     private int savedFormatVersion;
     private boolean isCheckSaved;
     private boolean isRestored;
@@ -92,8 +92,8 @@ public final class DurableState {
 
     /** Ends the option to open this disk with 0.4.0. Before {@link #restore}, a save would overwrite the state, so that saves it. */
     public void raiseFormatVersion() {
-        if (formatVersion < StateFiles.COLUMNS_FORMAT_VERSION) {
-            formatVersion = StateFiles.COLUMNS_FORMAT_VERSION;
+        if (formatVersion < StateFiles.FORMAT_VERSION) {
+            formatVersion = StateFiles.FORMAT_VERSION;
             if (isRestored) {
                 markDirty();
             }
@@ -101,7 +101,7 @@ public final class DurableState {
     }
 
     boolean allowsColumns() {
-        return savedFormatVersion >= StateFiles.COLUMNS_FORMAT_VERSION;
+        return savedFormatVersion >= StateFiles.FORMAT_VERSION;
     }
 
     public boolean isSaved() {

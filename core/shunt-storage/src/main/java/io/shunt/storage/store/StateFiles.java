@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
  * needs no free space, so a node with a full disk can still raise its watermark and then purge.
  */
 public final class StateFiles {
-    public static final int FORMAT_VERSION = 3;
-    /** Tables may have columns, which 0.4.0 would skip. An intake node writes it from cluster version 6. */
-    public static final int COLUMNS_FORMAT_VERSION = 4;
+    /** That of a catalog replica, and of an intake node until cluster version 6. */
+    public static final int ROW_FORMAT_VERSION = 3;
+    /** Tables may have columns, which 0.4.0 would skip. */
+    public static final int FORMAT_VERSION = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
     private static final List<String> FILE_NAMES = List.of("state-0", "state-1");
@@ -53,9 +54,9 @@ public final class StateFiles {
             }
             if (Blocks.findBlock(data, 0) == 0) {
                 StoreState state = parseState(Arrays.copyOfRange(data, Blocks.HEADER_BYTES, Blocks.getLength(data, 0)));
-                if (state.getFormatVersion() > COLUMNS_FORMAT_VERSION) {
+                if (state.getFormatVersion() > FORMAT_VERSION) {
                     throw new IOException("file %s has format_version=%d, expected at most %d"
-                            .formatted(name, state.getFormatVersion(), COLUMNS_FORMAT_VERSION));
+                            .formatted(name, state.getFormatVersion(), FORMAT_VERSION));
                 }
                 disk.sync(name);
                 copies.add(state);
