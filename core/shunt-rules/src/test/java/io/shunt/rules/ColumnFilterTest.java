@@ -153,8 +153,7 @@ class ColumnFilterTest {
     private static DeltaIndex compileDelta(List<Rule> rules) {
         VersionDelta.Builder delta = VersionDelta.newBuilder();
         for (Rule rule : rules) {
-            MatchingVersion version =
-                    delta.getFormsCount() % 3 == 2 ? MatchingVersion.values()[0] : MatchingVersion.LATEST;
+            MatchingVersion version = delta.getFormsCount() % 3 == 2 ? MatchingVersion.V4 : MatchingVersion.LATEST;
             delta.addFormsBuilder()
                     .setRule(RuleCodec.encode(rule).toByteString())
                     .setMatchingVersion(version.getNumber())

@@ -65,9 +65,11 @@ public final class ScanColumnsEncoder {
     }
 
     public byte[] encodeDictionaries() {
-        ByteBuffer output = allocateBuffer(Arrays.stream(dictionaries)
-                .mapToInt(dictionary -> Integer.BYTES + Character.BYTES * dictionary.size() + dictionary.getByteCount())
-                .sum());
+        ByteBuffer output = ByteBuffer.allocate(Arrays.stream(dictionaries)
+                        .mapToInt(dictionary ->
+                                Integer.BYTES + Character.BYTES * dictionary.size() + dictionary.getByteCount())
+                        .sum())
+                .order(ByteOrder.LITTLE_ENDIAN);
         for (ValueDictionary dictionary : dictionaries) {
             output.putInt(dictionary.size());
             for (int index = 0; index < dictionary.size(); index++) {
@@ -80,7 +82,8 @@ public final class ScanColumnsEncoder {
 
     public byte[] encodeRows() {
         int rowBytes = Arrays.stream(dictionaries).mapToInt(this::getIndexBytes).sum();
-        ByteBuffer output = allocateBuffer(rowCount * (rowBytes + 2 * Integer.BYTES + 3 * Long.BYTES));
+        ByteBuffer output = ByteBuffer.allocate(rowCount * (rowBytes + 2 * Integer.BYTES + 3 * Long.BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN);
         for (int column = 0; column < dictionaries.length; column++) {
             int indexBytes = getIndexBytes(dictionaries[column]);
             if (indexBytes == Character.BYTES) {
@@ -107,9 +110,5 @@ public final class ScanColumnsEncoder {
 
     private int getIndexBytes(ValueDictionary dictionary) {
         return ScanColumns.getIndexBytes(dictionary.size(), rowCount);
-    }
-
-    private static ByteBuffer allocateBuffer(int capacity) {
-        return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -99,7 +99,7 @@ public final class ValueDictionary {
     }
 
     private static int hashValue(byte[] source, int start, int end) {
-        long hash = end - start;
+        long hash = (long) end - start;
         int offset = start;
         do {
             hash = (hash ^ readWord(source, offset, end)) * HASH_MULTIPLIER;
