@@ -21,7 +21,7 @@ public final class LoadDriver {
     /** How long after the last deadline the driver waits for outstanding store confirmations. */
     private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
     /** A driver that is behind its schedule yields after this many queries, so that the loop still reads answers. */
-    private static final int MAX_QUERIES_PER_TASK = 256;
+    private static final int MAX_QUERIES_PER_TASK = 64;
 
     /** A driver of a higher rate wakes at most once in {@link #MIN_WAKE_INTERVAL_NANOS}, because a wake-up costs more than a query. */
     private static final double MAX_UNPACED_SCANS_PER_SECOND = 8_000;
