@@ -1,5 +1,7 @@
 package io.shunt.transport;
 
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
@@ -29,6 +31,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     private final NetworkContext network;
     private final Connection connection;
     private @Nullable LargeFrame largeFrame;
+    private @Nullable PartialFrame partialFrame;
+
+    /** A small frame that spans several reads. Netty would copy it each time that its buffer grows. */
+    private record PartialFrame(long sentNanos, ByteBuffer payload) {}
 
     FrameDecoder(NetworkContext network, Connection connection) {
         this.network = network;
@@ -41,6 +47,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
             input.skipBytes(input.readableBytes());
         } else if (largeFrame != null) {
             continueLargeFrame(context, largeFrame, input);
+        } else if (partialFrame != null) {
+            continuePartialFrame(partialFrame, input, output);
         } else if (input.readableBytes() >= Frame.HEADER_BYTES) {
             startFrame(context, input, output);
         }
@@ -79,6 +87,20 @@ final class FrameDecoder extends ByteToMessageDecoder {
                     connection.isEstablished()
                             ? Envelope.parser().parseFrom(scratch, 0, (int) length)
                             : HandshakeMessage.parser().parseFrom(scratch, 0, (int) length)));
+        } else if (connection.isEstablished()) {
+            partialFrame = new PartialFrame(input.skipBytes(Integer.BYTES).readLong(), ByteBuffer.allocate((int) length));
+        }
+    }
+
+    private void continuePartialFrame(PartialFrame frame, ByteBuf input, List<Object> output) throws IOException {
+        ByteBuffer payload = frame.payload();
+        input.readBytes(payload.limit(Math.min(payload.capacity(), payload.position() + input.readableBytes())));
+        if (payload.position() == payload.capacity()) {
+            partialFrame = null;
+            CodedInputStream stream = UnsafeByteOperations.unsafeWrap(payload.array()).newCodedInput();
+            // The rows of any other message are retained one by one, and each would keep the whole frame.
+            stream.enableAliasing(WireFormat.getTagFieldNumber(payload.get(0)) == Envelope.STORAGE_FIELD_NUMBER);
+            output.add(new Frame(frame.sentNanos(), Envelope.parseFrom(stream)));
         }
     }
 

@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The platform's socket implementation, and the options of every socket. */
 public final class Sockets {
-    /** A direct arena for each processor, with 1 MiB chunks, because a host can have hundreds of processes. */
+    /**
+     * Chunks have 1 MiB on a node with one core, because a host can have hundreds of those. A larger node's writes would fill several
+     * at each flush, and every further chunk is mapped, zeroed and unmapped for one use.
+     */
+    private static final int MAX_CHUNK_ORDER = Runtime.getRuntime().availableProcessors() > 1 ? 10 : 7;
+
+    /** A direct arena for each processor. */
     static final ByteBufAllocator ALLOCATOR =
-            new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, 7, 256, 64, true);
+            new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, MAX_CHUNK_ORDER, 256, 64, true);
 
     /** More consecutive retransmission timeouts mean that the peer is cut off. */
     private static final int MAX_ORDINARY_RETRANSMIT_COUNT = 3;

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaLink {
     static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(100);
     static final long MAX_RETRY_NANOS = SECONDS.toNanos(1);
-    private static final int MAX_MESSAGE_BYTES = 512 << 10;
+
+    /** With the batch that exceeds it, a message is usually still small enough to be parsed on the replica's event loop. */
+    private static final int TARGET_MESSAGE_BYTES = 96 << 10;
 
     private record QueuedBatch(Batch batch, int replicaIndex) {}
 
@@ -117,7 +119,7 @@ public final class ReplicaLink {
                     .setWallTimeMillis(wallTimeMillis)
                     .setIntervalNanos(intervalNanos)
                     .setSentNanos(nowNanos);
-            for (int size = 0; !queue.isEmpty() && size < MAX_MESSAGE_BYTES; ) {
+            for (int size = 0; !queue.isEmpty() && size < TARGET_MESSAGE_BYTES; ) {
                 QueuedBatch queued = queue.removeFirst();
                 Batch batch = queued.batch();
                 batch.queuedReplicas &= ~(1 << queued.replicaIndex());
