@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScorerSet {
     public static final ScorerSet NONE = new ScorerSet(List.of());
+    private static final ScorerSet FIRST = new ScorerSet(List.of(0));
 
     private final List<Integer> indexes;
     /** The same indexes. Each row takes a dozen set operations, and a call on a list is not inlined. */
@@ -31,13 +32,18 @@ public final class ScorerSet {
         return indexes;
     }
 
+    /** Like the constructor, but allocates nothing for the usual sets. */
+    public static ScorerSet copyOf(List<Integer> indexes) {
+        return indexes.isEmpty() ? NONE : indexes.size() == 1 ? of(indexes.get(0)) : new ScorerSet(indexes);
+    }
+
     public static ScorerSet of(int index) {
-        return new ScorerSet(List.of(index));
+        return index == 0 ? FIRST : new ScorerSet(List.of(index));
     }
 
     /** Returns the scorers with the indexes from 0 to {@code count}, exclusive. */
     public static ScorerSet ofFirst(int count) {
-        return new ScorerSet(IntStream.range(0, count).boxed().toList());
+        return count == 1 ? FIRST : new ScorerSet(IntStream.range(0, count).boxed().toList());
     }
 
     /** Returns those of {@code allNames} that are in {@code names}. */

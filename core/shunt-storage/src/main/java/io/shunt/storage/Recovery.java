@@ -53,6 +53,8 @@ final class Recovery {
     private final Set<String> mergedReadyPeerIds = new HashSet<>();
     private final Set<String> mergedSuspectPeerIds = new HashSet<>();
     private final Map<String, Long> watermarkSecondByMergedPeerId = new HashMap<>();
+    private boolean hasRegistered;
+
     /** Whether the incarnation is durable, and was sent to the peers. */
     boolean isAnnounced;
 
@@ -123,7 +125,9 @@ final class Recovery {
 
     /** The first incarnation in an epoch invalidates no acknowledgement, so it needs only a peer that every later one asks. */
     boolean isRegistered() {
-        return isFirstInEpoch ? knowsEarlierIncarnations() : isRegisteredIn(peerSets.getFirst());
+        // Each write asks, and no registration is ever removed.
+        hasRegistered = hasRegistered || (isFirstInEpoch ? knowsEarlierIncarnations() : isRegisteredIn(peerSets.getFirst()));
+        return hasRegistered;
     }
 
     private boolean isRegisteredIn(PeerSet peers) {

@@ -62,10 +62,10 @@ final class ActiveTask {
         this.deadlineNanos = arrivalNanos - delayNanos + request.getTimeoutNanos();
         this.sequence = sequence;
         this.payloads = request.getPayloadsList();
-        onDemandScorers = new ScorerSet(request.getOnDemandScorerIndexesList());
-        knownScorers = new ScorerSet(request.getShippedScorerIndexesList())
-                .plus(new ScorerSet(request.getScorerIndexesList()));
-        visibleScorers = request.getHasVisibleScorers() ? new ScorerSet(request.getVisibleScorerIndexesList()) : null;
+        onDemandScorers = ScorerSet.copyOf(request.getOnDemandScorerIndexesList());
+        knownScorers = ScorerSet.copyOf(request.getShippedScorerIndexesList())
+                .plus(ScorerSet.copyOf(request.getScorerIndexesList()));
+        visibleScorers = request.getHasVisibleScorers() ? ScorerSet.copyOf(request.getVisibleScorerIndexesList()) : null;
         scorerCount = knownScorers.plus(onDemandScorers).size();
     }
 

@@ -1,5 +1,7 @@
 package io.shunt.query.cost;
 
+import io.shunt.protocol.wire.WorkerLoad;
+import java.util.Arrays;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.query.plan.Site;
@@ -91,13 +93,21 @@ public final class CostModel implements ScorerCosts {
     }
 
     private long computeMedian(int scorerIndex, ToLongFunction<ScorerStatistics> getValue) {
-        long[] values = Stream.concat(intakePool.getNodes().stream(), joinPool.getNodes().stream())
-                .flatMap(node -> node.getLoad().getScorersList().stream())
-                .filter(statistics -> statistics.getScorerIndex() == scorerIndex)
-                .mapToLong(getValue)
-                .sorted()
-                .toArray();
-        return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+        long[] values = new long[intakePool.getNodes().size() + joinPool.getNodes().size()];
+        int count = 0;
+        for (NodePool pool : List.of(intakePool, joinPool)) {
+            for (NodeModel node : pool.getNodes()) {
+                WorkerLoad load = node.getLoad();
+                for (int position = 0; position < load.getScorersCount(); position++) {
+                    if (load.getScorers(position).getScorerIndex() == scorerIndex) {
+                        values[count++] = getValue.applyAsLong(load.getScorers(position));
+                        break;
+                    }
+                }
+            }
+        }
+        Arrays.sort(values, 0, count);
+        return count == 0 ? 0 : values[(count - 1) / 2];
     }
 
     /** Sets the scorers of the queries to come, for predictions that concern a whole lane. */

@@ -1,5 +1,6 @@
 package io.shunt.storage.disk;
 
+import java.io.RandomAccessFile;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
@@ -14,60 +15,64 @@ import org.jspecify.annotations.Nullable;
  * Writes to one file at a time. The whole pages of a large append bypass the page cache where the file system allows it,
  * because allocating those pages costs more than the rest of the write. See journal/decisions/roofline.md. Not thread-safe.
  */
-public final class BulkFileWriter implements Closeable {
+final class BulkFileWriter implements Closeable {
     /** Below this, the wait for the device costs more than the pages. */
     static final int MIN_DIRECT_BYTES = 64 << 10;
 
     private final Path file;
+    private final RandomAccessFile output;
     private final FileChannel channel;
     private @Nullable FileChannel directChannel;
 
-    public BulkFileWriter(Path file, OpenOption creation) throws IOException {
+    /** Creates {@code file} if it is missing. */
+    BulkFileWriter(Path file) throws IOException {
         this.file = file;
-        this.channel = FileChannel.open(file, creation, WRITE);
+        this.output = new RandomAccessFile(file.toFile(), "rw");
+        this.channel = output.getChannel();
     }
 
-    /** Returns the channel for every operation but a large write. Its sync covers the direct writes too. */
-    public FileChannel getChannel() {
+    /** Returns a channel whose sync covers the direct writes too. */
+    FileChannel getChannel() {
         return channel;
     }
 
-    /** Writes the remaining bytes of {@code content} at {@code position}. */
-    public void write(ByteBuffer content, long position) throws IOException {
-        long end = position + content.remaining();
-        long next = position;
+    void write(byte[] content, long position) throws IOException {
+        int offset = 0;
         // Pages within the file could be in a concurrent read, which would cache their old content.
-        if (content.remaining() >= MIN_DIRECT_BYTES && position >= channel.size()) {
-            next = writeUpTo(channel, content, next, Math.ceilDiv(position, Disk.PAGE_BYTES) * Disk.PAGE_BYTES);
-            if (directChannel == null) {
-                directChannel = DirectIo.openChannel(file, WRITE);
-            }
-            next = writeUpTo(directChannel, content, next, end / Disk.PAGE_BYTES * Disk.PAGE_BYTES);
+        if (content.length >= MIN_DIRECT_BYTES && position >= channel.size()) {
+            int pagesOffset = Math.floorMod(-position, Disk.PAGE_BYTES);
+            offset = content.length - Math.floorMod(position + content.length, Disk.PAGE_BYTES);
+            writeCached(content, 0, pagesOffset, position);
+            writeDirect(content, pagesOffset, offset, position);
         }
-        writeUpTo(channel, content, next, end);
+        writeCached(content, offset, content.length, position);
     }
 
     @Override
     public void close() throws IOException {
-        try (channel;
+        try (output;
                 var _ = directChannel) {
             directChannel = null;
         }
     }
 
-    private long writeUpTo(FileChannel target, ByteBuffer content, long start, long end) throws IOException {
-        for (long position = start; position < end; ) {
-            // The limit also bounds the native buffer that the JDK keeps for each writing thread.
-            int length = (int) Math.min(DirectIo.BUFFER_BYTES, end - position);
-            ByteBuffer part = content.slice(content.position(), length);
-            int writtenLength = target.write(
-                    target.equals(directChannel)
-                            ? DirectIo.getBuffer().put(part).flip()
-                            : part,
-                    position);
-            content.position(content.position() + writtenLength);
-            position += writtenLength;
+    /** A channel runs far more code for a small write, which is slow with cold caches. {@code position} is that of offset 0. */
+    private void writeCached(byte[] content, int startOffset, int endOffset, long position) throws IOException {
+        output.seek(position + startOffset);
+        // The limit bounds the native buffer that the JDK allocates for the call.
+        for (int offset = startOffset; offset < endOffset; offset += MIN_DIRECT_BYTES) {
+            output.write(content, offset, Math.min(MIN_DIRECT_BYTES, endOffset - offset));
         }
-        return end;
+    }
+
+    private void writeDirect(byte[] content, int startOffset, int endOffset, long position) throws IOException {
+        if (directChannel == null) {
+            directChannel = DirectIo.openChannel(file, WRITE);
+        }
+        for (int offset = startOffset; offset < endOffset; ) {
+            int length = Math.min(DirectIo.BUFFER_BYTES, endOffset - offset);
+            offset += directChannel.write(
+                    DirectIo.getBuffer().put(content, offset, length).flip(), position + offset);
+        }
     }
 }

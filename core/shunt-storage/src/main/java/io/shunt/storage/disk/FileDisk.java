@@ -158,7 +158,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void write(String name, int offset, byte[] content) throws IOException {
-        openFile(name).write(ByteBuffer.wrap(content), offset);
+        openFile(name).write(content, offset);
     }
 
     @Override
@@ -182,7 +182,7 @@ public final class FileDisk implements Disk {
             if (writerByName.size() == MAX_OPEN_FILE_COUNT) {
                 closeFile(writerByName.firstEntry().getKey());
             }
-            writer = new BulkFileWriter(directory.resolve(name), CREATE);
+            writer = new BulkFileWriter(directory.resolve(name));
         }
         writerByName.putLast(name, writer);
         return writer;

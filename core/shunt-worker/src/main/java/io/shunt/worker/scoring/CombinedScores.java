@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the outcomes of a stage's scorers, which run independently of each other. Only the event loop calls it. */
 final class CombinedScores {
+    // Allocating an array of arrays calls into the JVM.
+    private static final int[][] NO_SCORES = {};
+    private static final long[][] NO_CPU_NANOS = {};
+
     private final List<Integer> scorerIndexes;
     private final ScoreListener listener;
 
@@ -21,8 +25,9 @@ final class CombinedScores {
     CombinedScores(List<Integer> scorerIndexes, int rowCount, ScoreListener listener) {
         this.scorerIndexes = scorerIndexes;
         this.listener = listener;
-        scores = new int[scorerIndexes.size() == 1 ? 0 : rowCount][scorerIndexes.size()];
-        rowCpuNanos = new long[scores.length][scorerIndexes.size()];
+        boolean isSingle = scorerIndexes.size() == 1;
+        scores = isSingle ? NO_SCORES : new int[rowCount][scorerIndexes.size()];
+        rowCpuNanos = isSingle ? NO_CPU_NANOS : new long[rowCount][scorerIndexes.size()];
         failures = new ScoreFailure[scores.length];
     }
 

@@ -28,6 +28,7 @@ public final class ScorerExecutor {
     private static final int CONGESTED_OVERDUE_CALL_COUNT = 8;
 
     private static final long MAX_STATISTICS_AGE_NANOS = MILLISECONDS.toNanos(20);
+    private static final long CLEANUP_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     /** Receives the cost of each batch, after the outcomes of its rows and before their flush. */
     @FunctionalInterface
@@ -51,6 +52,7 @@ public final class ScorerExecutor {
     private final Map<QueueKey, SuspectedPayloads> suspectedPayloadsByKey = new HashMap<>();
     private List<ScorerStatistics> statistics = List.of();
     private long statisticsExpiryNanos = Long.MIN_VALUE;
+    private long cleanupDueNanos = Long.MIN_VALUE;
     private long nextSequence;
     private long activeDigest;
     private ScorerSet onDemandScorers = ScorerSet.NONE;
@@ -87,15 +89,18 @@ public final class ScorerExecutor {
 
     /** Describes each active scorer that has been asked for a row. */
     public List<ScorerStatistics> describeStatistics(long nowNanos) {
+        if (nowNanos >= cleanupDueNanos) {
+            cleanupDueNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
+            closeUnloadedQueues();
+        }
         if (nowNanos >= statisticsExpiryNanos) {
             statisticsExpiryNanos = nowNanos + MAX_STATISTICS_AGE_NANOS;
-            closeUnloadedQueues();
-            statistics = queueByKey.entrySet().stream()
-                    .filter(entry -> entry.getKey().scorerDigest() == activeDigest)
-                    .map(entry -> entry.getValue()
-                            .getProfile()
-                            .describeStatistics(entry.getKey().scorerIndex()))
-                    .toList();
+            statistics = new ArrayList<>(queueByKey.size());
+            for (Map.Entry<QueueKey, ScorerQueue> entry : queueByKey.entrySet()) {
+                if (entry.getKey().scorerDigest() == activeDigest) {
+                    statistics.add(entry.getValue().getProfile().describeStatistics(entry.getKey().scorerIndex()));
+                }
+            }
         }
         return statistics;
     }

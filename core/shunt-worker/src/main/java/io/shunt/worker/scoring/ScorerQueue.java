@@ -1,5 +1,7 @@
 package io.shunt.worker.scoring;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
@@ -109,8 +111,11 @@ final class ScorerQueue {
             List<ScoreJob.Row> rows =
                     waitingRows.takeBatch(profile.getMaxBatchRowCount(), this::admitRow, loop.nanoTime());
             if (!rows.isEmpty()) {
-                new RowBatch(this, rows)
-                        .start(rows.stream().map(ScoreJob.Row::getPayload).toList());
+                List<ByteString> payloads = new ArrayList<>(rows.size());
+                for (int index = 0; index < rows.size(); index++) {
+                    payloads.add(rows.get(index).getPayload());
+                }
+                new RowBatch(this, rows).start(payloads);
             }
             control.startBatchIfRequested();
         }

@@ -136,7 +136,12 @@ public final class FileSpool implements Spool {
     }
 
     private @Nullable MappedFile findWritableFile() {
-        return freeFiles.stream().filter(this::isWritable).findFirst().orElse(null);
+        for (MappedFile file : freeFiles) {
+            if (isWritable(file)) {
+                return file;
+            }
+        }
+        return null;
     }
 
     @Override
