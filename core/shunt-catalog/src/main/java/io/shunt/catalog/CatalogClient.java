@@ -181,6 +181,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {

@@ -38,6 +38,11 @@ public final class FeedClock implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.STORAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.getStorage().hasWriteReply()) {
             WriteReply reply = envelope.getStorage().getWriteReply();

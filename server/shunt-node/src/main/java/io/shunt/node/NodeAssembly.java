@@ -1,5 +1,6 @@
 package io.shunt.node;
 
+import java.util.stream.Stream;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
@@ -76,6 +77,12 @@ public final class NodeAssembly implements Component {
     private final NodeResources resources;
     private final FaultDecorators faults;
     private final List<Component> components = new ArrayList<>();
+
+    /** By the ordinal of an envelope's kind. */
+    private final List<List<Component>> receiversByKind = Stream.of(Envelope.KindCase.values())
+            .<List<Component>>map(_ -> new ArrayList<>())
+            .toList();
+
     private final SharedState shared;
     private final @Nullable CatalogWitness witness;
     private @Nullable TopologySubscription subscription;
@@ -328,6 +335,11 @@ public final class NodeAssembly implements Component {
     /** Adds a component, before {@link #start}. */
     public <T extends Component> T add(T component) {
         components.add(component);
+        for (Envelope.KindCase kind : Envelope.KindCase.values()) {
+            if (component.receivesKind(kind)) {
+                receiversByKind.get(kind.ordinal()).add(component);
+            }
+        }
         return component;
     }
 
@@ -371,8 +383,9 @@ public final class NodeAssembly implements Component {
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         // Whatever the components check, a client must never reach the protocols between nodes.
         if (sender.getTokenHash() == null || envelope.hasClient()) {
-            for (int index = 0; index < components.size(); index++) {
-                components.get(index).onMessage(sender, envelope, delayNanos);
+            List<Component> receivers = receiversByKind.get(envelope.getKindCase().ordinal());
+            for (int index = 0; index < receivers.size(); index++) {
+                receivers.get(index).onMessage(sender, envelope, delayNanos);
             }
         }
     }

@@ -64,6 +64,11 @@ final class ScorerFetcher implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.SCORER_PACKAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         PackageMessage message = envelope.getScorerPackage();
         Fetch fetch = message.hasReadReply() ? fetchByRequestId.remove(message.getId()) : null;

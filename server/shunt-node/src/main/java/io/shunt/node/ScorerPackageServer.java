@@ -74,6 +74,11 @@ final class ScorerPackageServer implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.SCORER_PACKAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         PackageMessage message = envelope.getScorerPackage();
         if (message.hasUpload()) {

@@ -417,6 +417,11 @@ final class ScorerVersions implements Component, ScorerSource {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         if (message.hasLegacySettingsRequest()) {

@@ -81,6 +81,11 @@ public final class IntakePinner implements Component, TopologyPinner {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (isRunning && pinner != null) {
             CatalogMessage message = CatalogMessages.unwrap(sender, envelope);

@@ -27,6 +27,11 @@ public final class IntakeProber implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         if (message.hasIntakeHealth()) {

@@ -22,6 +22,11 @@ public final class ProbeResponder implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (CatalogMessages.unwrap(sender, envelope).hasIntakeProbe()) {
             IntakeHealth.Builder health =

@@ -135,6 +135,11 @@ public final class CatalogWitness implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.WITNESS;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (!envelope.hasWitness() || pendingReplies.size() >= MAX_PENDING_REPLY_COUNT) {
             return;

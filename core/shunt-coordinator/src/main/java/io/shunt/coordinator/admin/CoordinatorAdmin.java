@@ -128,6 +128,11 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.ADMIN;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (!envelope.hasAdmin() || sender.getTokenHash() != null) {
             return;

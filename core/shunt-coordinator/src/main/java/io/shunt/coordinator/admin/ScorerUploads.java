@@ -89,6 +89,11 @@ public final class ScorerUploads implements Component, AdminHandler {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.SCORER_PACKAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         PackageMessage message = envelope.getScorerPackage();
         Call call = message.hasUploadStatus() ? callById.remove(message.getId()) : null;

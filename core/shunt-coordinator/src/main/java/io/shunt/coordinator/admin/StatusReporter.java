@@ -59,6 +59,11 @@ public final class StatusReporter implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.ADMIN;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.hasAdmin() && envelope.getAdmin().hasProbe() && sender.getTokenHash() == null) {
             sender.send(createReply(buildReport(envelope.getAdmin().getProbe())));

@@ -9,8 +9,13 @@ public interface Component {
     /** Called once, after the first {@link #onTopology} and before any message. */
     default void start() {}
 
+    /** Returns false for a kind that {@link #onMessage} always ignores. A node then saves the call, whose code is seldom in a cache. */
+    default boolean receivesKind(Envelope.KindCase kind) {
+        return true;
+    }
+
     /**
-     * Called on every component for every message; a component ignores the kinds that it does not handle.
+     * Called for every message of the kinds that this component {@linkplain #receivesKind receives}, and possibly for others.
      *
      * @param delayNanos how much longer this message took from {@link Peer#send} to this call than the fastest recent
      *     message on its connection; an estimate for scheduling, never for correctness

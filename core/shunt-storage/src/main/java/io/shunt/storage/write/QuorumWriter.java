@@ -243,6 +243,11 @@ public final class QuorumWriter implements Component, ScanWriter {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.STORAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (!envelope.hasStorage() || sender.getTokenHash() != null) {
             return;

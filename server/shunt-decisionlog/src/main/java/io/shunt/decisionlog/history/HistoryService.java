@@ -85,6 +85,11 @@ public final class HistoryService implements Component, AdminHandler {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.STORAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.getStorage().hasHistoryReply()) {
             reader.onReply(sender.getId(), envelope.getStorage().getHistoryReply());

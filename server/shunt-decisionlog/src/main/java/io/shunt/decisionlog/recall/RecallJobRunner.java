@@ -125,6 +125,11 @@ public final class RecallJobRunner implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.ADMIN;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (envelope.getAdmin().hasRecallJobHeartbeat()) {
             recordHeartbeat(sender.getId(), envelope.getAdmin().getRecallJobHeartbeat());

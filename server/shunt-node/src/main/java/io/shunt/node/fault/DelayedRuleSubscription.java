@@ -27,6 +27,11 @@ final class DelayedRuleSubscription implements Component {
     }
 
     @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.CATALOG;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         long version = RuleSubscription.getCarriedVersion(envelope);
         long holdNanos =
