@@ -43,7 +43,9 @@ public final class ScorerSet {
 
     /** Returns the scorers with the indexes from 0 to {@code count}, exclusive. */
     public static ScorerSet ofFirst(int count) {
-        return count == 1 ? FIRST : new ScorerSet(IntStream.range(0, count).boxed().toList());
+        return count == 1
+                ? FIRST
+                : new ScorerSet(IntStream.range(0, count).boxed().toList());
     }
 
     /** Returns those of {@code allNames} that are in {@code names}. */

@@ -126,7 +126,8 @@ final class Recovery {
     /** The first incarnation in an epoch invalidates no acknowledgement, so it needs only a peer that every later one asks. */
     boolean isRegistered() {
         // Each write asks, and no registration is ever removed.
-        hasRegistered = hasRegistered || (isFirstInEpoch ? knowsEarlierIncarnations() : isRegisteredIn(peerSets.getFirst()));
+        hasRegistered =
+                hasRegistered || (isFirstInEpoch ? knowsEarlierIncarnations() : isRegisteredIn(peerSets.getFirst()));
         return hasRegistered;
     }
 

@@ -1,9 +1,9 @@
 package io.shunt.transport;
 
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -88,7 +88,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
                             ? Envelope.parser().parseFrom(scratch, 0, (int) length)
                             : HandshakeMessage.parser().parseFrom(scratch, 0, (int) length)));
         } else if (connection.isEstablished()) {
-            partialFrame = new PartialFrame(input.skipBytes(Integer.BYTES).readLong(), ByteBuffer.allocate((int) length));
+            partialFrame =
+                    new PartialFrame(input.skipBytes(Integer.BYTES).readLong(), ByteBuffer.allocate((int) length));
         }
     }
 
@@ -97,7 +98,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
         input.readBytes(payload.limit(Math.min(payload.capacity(), payload.position() + input.readableBytes())));
         if (payload.position() == payload.capacity()) {
             partialFrame = null;
-            CodedInputStream stream = UnsafeByteOperations.unsafeWrap(payload.array()).newCodedInput();
+            CodedInputStream stream =
+                    UnsafeByteOperations.unsafeWrap(payload.flip()).newCodedInput();
             // The rows of any other message are retained one by one, and each would keep the whole frame.
             stream.enableAliasing(WireFormat.getTagFieldNumber(payload.get(0)) == Envelope.STORAGE_FIELD_NUMBER);
             output.add(new Frame(frame.sentNanos(), Envelope.parseFrom(stream)));

@@ -33,8 +33,8 @@ public final class Sockets {
     private static final int MAX_CHUNK_ORDER = Runtime.getRuntime().availableProcessors() > 1 ? 10 : 7;
 
     /** A direct arena for each processor. */
-    static final ByteBufAllocator ALLOCATOR =
-            new PooledByteBufAllocator(true, 1, Runtime.getRuntime().availableProcessors(), 8192, MAX_CHUNK_ORDER, 256, 64, true);
+    static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
+            true, 1, Runtime.getRuntime().availableProcessors(), 8192, MAX_CHUNK_ORDER, 256, 64, true);
 
     /** More consecutive retransmission timeouts mean that the peer is cut off. */
     private static final int MAX_ORDINARY_RETRANSMIT_COUNT = 3;

@@ -7,20 +7,27 @@ import static io.shunt.transport.TestProcesses.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.StorageMessage;
+import io.shunt.protocol.wire.WriteBatch;
+import io.shunt.protocol.wire.WriteRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +92,31 @@ class NettyNetworkTest {
 
         assertThat(receiver.takeMessage().envelope().equals(envelope)).isTrue();
         waitUntil(() -> sender.getMetric("transport_send_buffer_bytes") == 0);
+    }
+
+    @Test
+    void deliversWritesThatSpanSeveralReadsIntactAndInOrder() {
+        TestProcess sender = processes.startNode("a");
+        TestProcess receiver = processes.startNode("b");
+        link(sender, receiver, "b");
+        var random = new Random(1);
+        List<Envelope> writes = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            byte[] rows = new byte[random.nextInt(index % 2 == 0 ? 100 : Frame.MAX_SMALL_PAYLOAD_BYTES - 100)];
+            random.nextBytes(rows);
+            writes.add(Envelope.newBuilder()
+                    .setStorage(StorageMessage.newBuilder()
+                            .setWriteRequest(WriteRequest.newBuilder()
+                                    .addBatches(WriteBatch.newBuilder().setRows(ByteString.copyFrom(rows)))))
+                    .build());
+        }
+
+        writes.forEach(write -> sender.send("b", write));
+
+        List<Envelope> received = Stream.generate(() -> receiver.takeMessage().envelope())
+                .limit(writes.size())
+                .toList();
+        assertThat(received.equals(writes)).isTrue();
     }
 
     @Test

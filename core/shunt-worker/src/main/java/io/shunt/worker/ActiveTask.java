@@ -65,7 +65,8 @@ final class ActiveTask {
         onDemandScorers = ScorerSet.copyOf(request.getOnDemandScorerIndexesList());
         knownScorers = ScorerSet.copyOf(request.getShippedScorerIndexesList())
                 .plus(ScorerSet.copyOf(request.getScorerIndexesList()));
-        visibleScorers = request.getHasVisibleScorers() ? ScorerSet.copyOf(request.getVisibleScorerIndexesList()) : null;
+        visibleScorers =
+                request.getHasVisibleScorers() ? ScorerSet.copyOf(request.getVisibleScorerIndexesList()) : null;
         scorerCount = knownScorers.plus(onDemandScorers).size();
     }
 

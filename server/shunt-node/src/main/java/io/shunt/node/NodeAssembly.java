@@ -1,6 +1,5 @@
 package io.shunt.node;
 
-import java.util.stream.Stream;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
 import io.shunt.catalog.ReplicatedLog;
@@ -65,6 +64,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -383,7 +383,8 @@ public final class NodeAssembly implements Component {
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         // Whatever the components check, a client must never reach the protocols between nodes.
         if (sender.getTokenHash() == null || envelope.hasClient()) {
-            List<Component> receivers = receiversByKind.get(envelope.getKindCase().ordinal());
+            List<Component> receivers =
+                    receiversByKind.get(envelope.getKindCase().ordinal());
             for (int index = 0; index < receivers.size(); index++) {
                 receivers.get(index).onMessage(sender, envelope, delayNanos);
             }

@@ -1,12 +1,12 @@
 package io.shunt.query.cost;
 
-import io.shunt.protocol.wire.WorkerLoad;
-import java.util.Arrays;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
+import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.plan.Site;
 import io.shunt.query.plan.Snapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -93,7 +93,8 @@ public final class CostModel implements ScorerCosts {
     }
 
     private long computeMedian(int scorerIndex, ToLongFunction<ScorerStatistics> getValue) {
-        long[] values = new long[intakePool.getNodes().size() + joinPool.getNodes().size()];
+        long[] values =
+                new long[intakePool.getNodes().size() + joinPool.getNodes().size()];
         int count = 0;
         for (NodePool pool : List.of(intakePool, joinPool)) {
             for (NodeModel node : pool.getNodes()) {

@@ -98,7 +98,9 @@ public final class ScorerExecutor {
             statistics = new ArrayList<>(queueByKey.size());
             for (Map.Entry<QueueKey, ScorerQueue> entry : queueByKey.entrySet()) {
                 if (entry.getKey().scorerDigest() == activeDigest) {
-                    statistics.add(entry.getValue().getProfile().describeStatistics(entry.getKey().scorerIndex()));
+                    statistics.add(entry.getValue()
+                            .getProfile()
+                            .describeStatistics(entry.getKey().scorerIndex()));
                 }
             }
         }

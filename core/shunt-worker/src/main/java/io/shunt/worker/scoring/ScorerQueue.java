@@ -1,11 +1,11 @@
 package io.shunt.worker.scoring;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.ScoreFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
