@@ -60,11 +60,12 @@ import io.shunt.worker.scoring.ScorerAdapter;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,12 +78,7 @@ public final class NodeAssembly implements Component {
     private final NodeResources resources;
     private final FaultDecorators faults;
     private final List<Component> components = new ArrayList<>();
-
-    /** By the ordinal of an envelope's kind. */
-    private final List<List<Component>> receiversByKind = Stream.of(Envelope.KindCase.values())
-            .<List<Component>>map(_ -> new ArrayList<>())
-            .toList();
-
+    private final Map<Envelope.KindCase, List<Component>> receiversByKind = new EnumMap<>(Envelope.KindCase.class);
     private final SharedState shared;
     private final @Nullable CatalogWitness witness;
     private @Nullable TopologySubscription subscription;
@@ -337,7 +333,7 @@ public final class NodeAssembly implements Component {
         components.add(component);
         for (Envelope.KindCase kind : Envelope.KindCase.values()) {
             if (component.receivesKind(kind)) {
-                receiversByKind.get(kind.ordinal()).add(component);
+                receiversByKind.computeIfAbsent(kind, _ -> new ArrayList<>()).add(component);
             }
         }
         return component;
@@ -383,8 +379,7 @@ public final class NodeAssembly implements Component {
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         // Whatever the components check, a client must never reach the protocols between nodes.
         if (sender.getTokenHash() == null || envelope.hasClient()) {
-            List<Component> receivers =
-                    receiversByKind.get(envelope.getKindCase().ordinal());
+            List<Component> receivers = receiversByKind.getOrDefault(envelope.getKindCase(), List.of());
             for (int index = 0; index < receivers.size(); index++) {
                 receivers.get(index).onMessage(sender, envelope, delayNanos);
             }
