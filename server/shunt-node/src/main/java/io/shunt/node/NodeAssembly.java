@@ -310,7 +310,7 @@ public final class NodeAssembly implements Component {
         return versions;
     }
 
-    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version, Processor processor, double cores)
+    private LoadedScorers loadScorers(ScorerArchive.Version version, Processor processor, double cores)
             throws IOException {
         ProcessSandbox sandbox = resources.openSandbox(version);
         List<LoadedScorer> scorers = new ArrayList<>();
@@ -325,7 +325,7 @@ public final class NodeAssembly implements Component {
                                     Scorers.resolveLimits(config, ScorerLimits.UNDECLARED, cores),
                                     processor));
         }
-        return new ScorerVersions.LoadedScorers(version, scorers, sandbox == null ? () -> {} : sandbox::close);
+        return new LoadedScorers(version, scorers, sandbox == null ? () -> {} : sandbox::close);
     }
 
     /** Adds a component, before {@link #start}. */

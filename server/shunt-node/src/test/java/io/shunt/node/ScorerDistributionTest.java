@@ -268,11 +268,11 @@ class ScorerDistributionTest {
         workerById.put(id, new Worker(node, versions, List.of(versions, server, fetcher)));
     }
 
-    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
+    private LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
         if (failsLoad) {
             throw new IOException("injected");
         }
-        return new ScorerVersions.LoadedScorers(version, List.of(), () -> killedDigests.add(version.digest()));
+        return new LoadedScorers(version, List.of(), () -> killedDigests.add(version.digest()));
     }
 
     private List<String> listHolders() {

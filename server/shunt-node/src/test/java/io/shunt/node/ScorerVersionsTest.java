@@ -122,6 +122,15 @@ class ScorerVersionsTest {
     }
 
     @Test
+    void failsToStartWithAStandInWhoseProcessCannotStart() {
+        hasPeer = false;
+        failsEveryLoad = true;
+
+        assertThatThrownBy(() -> startWorker(List.of(new ScorerConfig("risk", 1.0, null, null, List.of(), Map.of()))))
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
     void settingsThatAreEditedAtTheUpgradeStayInactive() throws IOException {
         hasPeer = false;
         copyFixture("scorers");
@@ -215,13 +224,13 @@ class ScorerVersionsTest {
         return versions;
     }
 
-    private ScorerVersions.LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
+    private LoadedScorers loadScorers(ScorerArchive.Version version) throws IOException {
         if (failsEveryLoad || (loadsOnlyParentFirst && !version.isParentFirst())) {
             throw new IOException("ClassCastException");
         }
         loadCount++;
         lastLoadedVersion = version;
-        return new ScorerVersions.LoadedScorers(
+        return new LoadedScorers(
                 version,
                 List.of(LoadedScorer.createInWorker(
                         "risk",
