@@ -94,6 +94,26 @@ class OnDemandScorerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"score-first", "join-first"})
+    void queriesWithAnOverdueRowWaitForTheSameCalls(String policy) {
+        startCluster(policy);
+        List<EncodedScan> scans = createScans(200, _ -> true);
+        assertResult(cluster.screen(scans, 10_000), scans, 1);
+        List<EncodedScan> slowScans = scans.subList(7, 8);
+        imageScoredIds.clear();
+        beforeImageScoring = (scan, processor) -> processor.sleep(scan.id().equals("7") ? 600_000_000 : 0);
+
+        List<Long> requestIds = new ArrayList<>();
+        for (int count = 0; count < 4; count++) {
+            requestIds.add(cluster.screen(slowScans, 2_000));
+            cluster.scheduler.runFor(Duration.ofMillis(130));
+        }
+
+        requestIds.forEach(requestId -> assertResult(requestId, slowScans, 1));
+        assertThat(imageScoredIds).filteredOn("7"::equals).hasSize(2);
+    }
+
     @Test
     void scoresOnlyTheRowsThatNeedIt() {
         startCluster("adaptive");

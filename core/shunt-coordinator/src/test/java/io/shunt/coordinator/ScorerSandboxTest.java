@@ -242,13 +242,41 @@ class ScorerSandboxTest {
         expectTimeout(cluster.await(cluster.screen(HEALTHY_SCANS, 150)));
     }
 
-    /** Known issue. See journal/bugs/standby-scorer-process.md. */
     @Test
     void answersAQueryWhoseRowWasRunningAtTheCrashOfAnother() {
         enableStandbys(SECONDS.toNanos(2));
         sandboxById.values().forEach(SimulatedSandbox::killIsolatedProcess);
 
-        expectTimeout(cluster.await(cluster.screen(createScans(SimulatedSandbox.RUNS_AT_CRASH, 1), 500)));
+        Response response = cluster.await(cluster.screen(createScans(SimulatedSandbox.RUNS_AT_CRASH, 1), 500));
+
+        assertThat(response.getFailure().getCode()).isEmpty();
+        assertThat(response.getResult().getRowsCount()).isOne();
+    }
+
+    @Test
+    void namesACrashingRowWithinADeadlineThatIsShorterThanAStart() {
+        enableStandbys(SECONDS.toNanos(2));
+        sandboxById.values().forEach(SimulatedSandbox::killIsolatedProcess);
+
+        Response response = cluster.await(cluster.screen(createScans(SimulatedSandbox.CRASHES, 1), 150));
+
+        assertThat(response.getFailure().getCode()).isEqualTo("SCORER_FAILED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SimulatedSandbox.CRASHES, SimulatedSandbox.HOLDS_LOCK})
+    void answersOtherQueriesWhileStandbysServeTheRowsOfAHarmfulQuery(String description) {
+        enableStandbys(SECONDS.toNanos(2));
+        sandboxById.values().forEach(SimulatedSandbox::killIsolatedProcess);
+        screenListingFailures(createScans(description, 2_000), 1_000);
+
+        List<Long> requestIds = new ArrayList<>();
+        for (int count = 0; count < 300; count++) {
+            requestIds.add(cluster.screen(HEALTHY_SCANS, 150));
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+        }
+
+        requestIds.forEach(requestId -> assertExactResult(cluster.await(requestId), HEALTHY_SCANS, 1));
     }
 
     private void enableStandbys(long startDurationNanos) {

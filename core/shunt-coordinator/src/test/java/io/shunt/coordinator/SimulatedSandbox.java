@@ -41,6 +41,7 @@ final class SimulatedSandbox implements ScorerSandbox {
     boolean startsStandby;
 
     private long standbyReadyAtNanos;
+    private long nextStandbyIsolationNanos;
     private final TestCluster.TestWorker worker;
     private final SimulatedProcess isolated = new SimulatedProcess();
 
@@ -79,6 +80,18 @@ final class SimulatedSandbox implements ScorerSandbox {
     @Override
     public boolean prepareIsolatedProcess() {
         return getNowNanos() >= isolated.readyAtNanos;
+    }
+
+    @Override
+    public boolean tryIsolateStandby() {
+        long nowNanos = getNowNanos();
+        if (!startsStandby || isStandbyPending() || prepareIsolatedProcess() || nowNanos < nextStandbyIsolationNanos) {
+            return false;
+        }
+        standbyReadyAtNanos = nowNanos + startDurationNanos;
+        nextStandbyIsolationNanos = nowNanos + SECONDS.toNanos(60);
+        isolated.readyAtNanos = nowNanos;
+        return true;
     }
 
     @Override

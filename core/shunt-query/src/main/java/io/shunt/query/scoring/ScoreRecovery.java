@@ -1,5 +1,7 @@
 package io.shunt.query.scoring;
 
+import io.shunt.query.cost.Work;
+import io.shunt.query.cost.NodePool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.RowKey;
@@ -51,8 +53,13 @@ public final class ScoreRecovery implements Component {
     /** Longer than a worker takes to report an overdue row. It doubles with each silent worker. */
     private static final long INITIAL_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(40);
 
+    /** That report also takes this many of the scorer's usual calls: four until the row is overdue, and then the control row beside it. */
+    private static final int OVERDUE_REPORT_CALL_COUNT = 8;
+
     /** An isolated process may have to start first. */
     private static final long ISOLATED_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final double MAX_SLOWNESS_RATIO = 1.25;
 
     /** Receives at most one outcome, and never within {@link #recoverRow}. Without one, the query runs into its deadline. */
     public interface Listener {
@@ -71,6 +78,7 @@ public final class ScoreRecovery implements Component {
     private final CostModel model;
     private final Quarantine quarantine;
     private final SuspectedRows suspectedRows;
+    private final OverdueRows overdueRows;
     private final Map<Long, Recovery> recoveryById = new HashMap<>();
     private final LongAdder retryCounter;
     private final LongAdder failedRowCounter;
@@ -82,6 +90,7 @@ public final class ScoreRecovery implements Component {
         this.model = model;
         quarantine = new Quarantine(loop);
         suspectedRows = new SuspectedRows(loop);
+        overdueRows = new OverdueRows(loop);
         retryCounter = context.metrics().getCounter("score_retries_total");
         failedRowCounter = context.metrics().getCounter("score_failed_rows_total");
         context.metrics().registerGauge("quarantined_rows", quarantine::countRows);
@@ -105,6 +114,15 @@ public final class ScoreRecovery implements Component {
         Recovery recovery = scheduleRecovery(row, deadlineNanos, listener);
         recovery.startIsolation();
         return recovery;
+    }
+
+    /** Like {@link #recoverRow}, for one of the {@link OverdueRows}, which has not failed for this query yet. */
+    public Cancellable awaitOverdueRow(UnscoredRow row, long deadlineNanos, Listener listener) {
+        return scheduleRecovery(row, deadlineNanos, listener);
+    }
+
+    public OverdueRows getOverdueRows() {
+        return overdueRows;
     }
 
     private Recovery scheduleRecovery(UnscoredRow row, long deadlineNanos, Listener listener) {
@@ -131,6 +149,7 @@ public final class ScoreRecovery implements Component {
 
         private Cancellable replyTimer = () -> {};
         private Cancellable expiryTimer = () -> {};
+        private int maxFailureCount = MAX_FAILURE_COUNT;
         private boolean isOutOfTime;
         private boolean isIsolated;
         private long replyTimeoutNanos = INITIAL_REPLY_TIMEOUT_NANOS;
@@ -156,12 +175,24 @@ public final class ScoreRecovery implements Component {
                             failRow();
                         }
                     });
+            boolean isOverdue = hasFailure(ScoreFailure.Cause.OVERDUE) || (failureByWorkerId.isEmpty() && !isIsolated);
+            if (isOverdue) {
+                replyTimeoutNanos += OVERDUE_REPORT_CALL_COUNT * (long) predictCallNanos(model.getJoinPool());
+                // Each attempt computes for at least the timeout of a call. A spare one is not worth more than a batch.
+                if (OVERDUE_REPORT_CALL_COUNT * model.sumMeanScoreNanos(scorers) > config.maxBatchNanos) {
+                    maxFailureCount = MIN_FAILURE_COUNT;
+                }
+            }
             repeatOpenRequests();
-            tryNextWorker();
-            if (hasFailure(ScoreFailure.Cause.OVERDUE)) {
-                // A screen has no time to wait for one overdue call after another.
+            // A screen has no time to wait for one overdue call after another.
+            int attemptCount = isOverdue ? maxFailureCount - failureByWorkerId.size() : 1;
+            for (int count = 0; count < attemptCount && recoveryById.containsKey(id); count++) {
                 tryNextWorker();
             }
+        }
+
+        private double predictCallNanos(NodePool pool) {
+            return pool.predictMedianRunNanos(new Work(model.sumMeanScoreNanos(scorers), 0));
         }
 
         void startIsolation() {
@@ -173,6 +204,7 @@ public final class ScoreRecovery implements Component {
             if (!reply.hasFailure()) {
                 cancel();
                 setSuspected(scorers, false);
+                overdueRows.removeRow(row.stage().scorerDigest(), row.key());
                 listener.onScores(
                         reply.getScoresList().stream()
                                 .mapToInt(Integer::intValue)
@@ -250,7 +282,7 @@ public final class ScoreRecovery implements Component {
                     .filter(workerId -> hasCause(failureByWorkerId.get(workerId), ScoreFailure.Cause.BROKEN))
                     .count();
             // Each attempt in isolation can cost the start of a process.
-            boolean isAtLimit = countRowFailures() + lastResortFailureCount >= MAX_FAILURE_COUNT
+            boolean isAtLimit = countRowFailures() + lastResortFailureCount >= maxFailureCount
                     || (isIsolated && countRowFailures() >= MIN_FAILURE_COUNT);
             NodeModel worker = isAtLimit ? null : chooseWorker();
             if (worker != null) {
@@ -259,6 +291,9 @@ public final class ScoreRecovery implements Component {
                     lastResortIds.add(workerId);
                 }
                 failureByWorkerId.put(workerId, null);
+                for (int scorerIndex : overdueRows.findScorers(row.stage().scorerDigest(), row.key()).indexes()) {
+                    overdueRows.addCall(row.stage().scorerDigest(), row.key(), scorerIndex, workerId);
+                }
                 retryCounter.increment();
                 sendRequest(workerId);
             } else if (!hasFailure(ScoreFailure.Cause.OVERDUE)
@@ -281,11 +316,20 @@ public final class ScoreRecovery implements Component {
             List<NodeModel> workers = new ArrayList<>(model.listWorkers());
             Collections.shuffle(workers, loop.random());
             boolean needsDrainedWorker = !model.hasUndrainedScorer(loop.nanoTime());
+            Set<String> runningIds = overdueRows.listWorkerIds(row.stage().scorerDigest(), row.key());
+            var work = new Work(model.sumMeanScoreNanos(scorers), 0);
+            // A row that is overdue because it is costly needs a fast worker.
+            double maxCallNanos = runningIds.isEmpty() || isIsolated
+                    ? Double.POSITIVE_INFINITY
+                    : MAX_SLOWNESS_RATIO
+                            * Math.min(predictCallNanos(model.getJoinPool()), predictCallNanos(model.getIntakePool()));
             return workers.stream()
                     .filter(worker -> !worker.getMember().getDraining() || (needsDrainedWorker && worker.isHealthy()))
                     .filter(worker -> !failureByWorkerId.containsKey(worker.getId()))
                     .min(Comparator.comparing((NodeModel worker) -> !canScore(worker))
-                            .thenComparing(NodeModel::isSuspect))
+                            .thenComparing(worker -> isIsolated || !runningIds.contains(worker.getId()))
+                            .thenComparing(NodeModel::isSuspect)
+                            .thenComparing(worker -> worker.predictRunNanos(work) > maxCallNanos))
                     .orElse(null);
         }
 

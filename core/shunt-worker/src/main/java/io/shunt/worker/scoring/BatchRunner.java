@@ -17,9 +17,22 @@ public interface BatchRunner {
         /** Returns the latest time at which the running call may have started, or {@link Long#MAX_VALUE} if none is running. */
         long getCallStartNanos();
 
+        /** Returns what the thread of a truncated batch was last seen to do. */
+        CallState getCallState();
+
         /** If the running call started by {@code maxStartNanos}, makes it the last one and returns it. */
         @Nullable
         RunningCall truncateIfStartedBy(long maxStartNanos);
+    }
+
+    /** The state of a call's thread, as its JVM reports it. */
+    enum CallState {
+        /** It computes or waits for a core, or has not been sampled yet. */
+        RUNNABLE,
+        /** It sleeps, or waits for a lock or for input. */
+        WAITING,
+        /** Another call waits for a Java lock that it holds. */
+        HOLDS_AWAITED_LOCK
     }
 
     /** A call that has not returned. Its first row follows {@code earlierRows}. */

@@ -21,8 +21,11 @@ final class ControlRow {
 
     private static final long MAX_CONTROL_SAMPLE_NANOS = SECONDS.toNanos(5);
 
-    /** Stand-ins have no locks, so only a slow machine delays their control row. */
-    private static final long STAND_IN_CONTROL_MARGIN_NANOS = SECONDS.toNanos(1);
+    /**
+     * Applies to a control row that waits for no lock: that of a stand-in in the worker, or one whose thread is runnable. Its machine
+     * is slow, which the start of another process would only make worse.
+     */
+    private static final long UNBLOCKED_CONTROL_MARGIN_NANOS = SECONDS.toNanos(1);
 
     enum Outcome {
         SCORED,
@@ -110,9 +113,10 @@ final class ControlRow {
     }
 
     void recordFault(ScoreFailure failure) {
-        // The synthetic control row may be the only one that ends or stalls the process.
+        // The synthetic control row may be the only one that ends or stalls the process. Beside another overdue call, it
+        // may have waited for that.
         hasSyntheticProbeFailed |=
-                failure.getCause() == ScoreFailure.Cause.FATAL || failure.getCause() == ScoreFailure.Cause.OVERDUE;
+                failure.getCause() == ScoreFailure.Cause.FATAL || (failure.getCause() == ScoreFailure.Cause.OVERDUE && queue.getOverdueCallCount() == 1);
         boolean isRepeatable =
                 !controlPayload.equals(ScorerProfile.INITIAL_CONTROL_PAYLOAD) || !hasSyntheticProbeFailed;
         health.recordFailure(failure, () -> {
@@ -148,9 +152,14 @@ final class ControlRow {
 
         @Override
         long getOverdueNanos() {
-            return queue.profile.getOverdueNanos(1)
-                    + 2 * controlNanos
-                    + (queue.hasSandbox() ? CONTROL_MARGIN_NANOS : STAND_IN_CONTROL_MARGIN_NANOS);
+            return queue.profile.getOverdueNanos(1) + 2 * controlNanos + CONTROL_MARGIN_NANOS;
+        }
+
+        @Override
+        boolean isDelayTolerated(long nowNanos) {
+            return !isSuperseded
+                    && (!queue.hasSandbox() || getRunningBatch().getCallState() == BatchRunner.CallState.RUNNABLE)
+                    && nowNanos - startNanos < getOverdueNanos() + UNBLOCKED_CONTROL_MARGIN_NANOS;
         }
 
         @Override
@@ -165,7 +174,7 @@ final class ControlRow {
         void onOverdue(BatchRunner.RunningCall call) {
             if (isSuperseded || failOver()) {
                 supersede();
-                thread.setThrottled(true);
+                getRunningBatch().setThrottled(true);
                 return;
             }
             isStalled = true;
@@ -173,7 +182,7 @@ final class ControlRow {
             recordFault(ScoreException.OVERDUE_FAILURE);
             listeners.forEach(listener -> listener.accept(Outcome.UNAVAILABLE));
             stallTimer = queue.loop.schedule(health.takeStallTimeoutNanos(), () -> {
-                thread.setThrottled(true);
+                getRunningBatch().setThrottled(true);
                 queue.overdueCalls.setExempt(false);
                 queue.replaceProcess();
             });

@@ -24,19 +24,19 @@ final class OverdueCall {
     Cancellable isolatedJob = () -> {};
 
     private final EventLoop loop;
-    private final Processor.IsolatedThread thread;
+    private final BatchRunner.RunningBatch batch;
     private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
     private Cancellable expiryTimer = () -> {};
     private long deadlineNanos;
     private boolean isAbandoned;
     private boolean isExempt;
 
-    OverdueCall(EventLoop loop, ByteString payload, int queryHash, long startNanos, Processor.IsolatedThread thread) {
+    OverdueCall(EventLoop loop, ByteString payload, int queryHash, long startNanos, BatchRunner.RunningBatch batch) {
         this.loop = loop;
         this.payload = payload;
         this.queryHash = queryHash;
         this.startNanos = startNanos;
-        this.thread = thread;
+        this.batch = batch;
         overdueSinceNanos = loop.nanoTime();
     }
 
@@ -47,12 +47,12 @@ final class OverdueCall {
         if (row.job().deadlineNanos > deadlineNanos) {
             deadlineNanos = row.job().deadlineNanos;
             isAbandoned = false;
-            thread.setThrottled(false);
+            batch.setThrottled(false);
             expiryTimer.cancel();
             expiryTimer = loop.schedule(deadlineNanos - nowNanos, () -> {
                 waitingRows.clear();
                 isAbandoned = true;
-                thread.setThrottled(!isExempt);
+                batch.setThrottled(!isExempt);
             });
         }
     }
@@ -60,7 +60,11 @@ final class OverdueCall {
     /** An exempt call is not throttled, because other calls may be waiting for a lock that it holds. */
     void setExempt(boolean exempt) {
         isExempt = exempt;
-        thread.setThrottled(isAbandoned && !exempt);
+        batch.setThrottled(isAbandoned && !exempt);
+    }
+
+    BatchRunner.CallState getState() {
+        return batch.getCallState();
     }
 
     List<ScoreJob.Row> getWaitingRows() {
@@ -70,7 +74,7 @@ final class OverdueCall {
     /** Gives up on the outcome, so that the call does not keep its process alive. */
     void abandon() {
         close();
-        thread.setThrottled(true);
+        batch.setThrottled(true);
     }
 
     void close() {

@@ -1,5 +1,7 @@
 package io.shunt.worker.scoring;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -17,8 +19,10 @@ final class OverdueCalls {
     /** A call that has been overdue for this long may hold a lock that later calls need, and the control row does not. */
     private static final long BLOCKING_CALL_NANOS = MILLISECONDS.toNanos(200);
 
-    /** Of the calls in a stalled process, one that started this long after the first probably only waits for its lock. */
-    private static final long BLOCKED_CALL_LAG_NANOS = MILLISECONDS.toNanos(2);
+    /** A call that has computed for this long may be spinning on such a lock. */
+    private static final long SPIN_LOCK_NANOS = SECONDS.toNanos(1);
+
+    private static final long STATE_POLL_NANOS = MILLISECONDS.toNanos(10);
 
     private static final int MAX_ISOLATED_DUPLICATE_COUNT = 4;
 
@@ -35,8 +39,8 @@ final class OverdueCalls {
         return callByPayload.isEmpty() ? null : callByPayload.get(row.getPayload());
     }
 
-    OverdueCall addCall(ScoreJob.Row row, long startNanos, Processor.IsolatedThread thread) {
-        var call = new OverdueCall(queue.loop, row.getPayload(), row.getQueryHash(), startNanos, thread);
+    OverdueCall addCall(ScoreJob.Row row, long startNanos, BatchRunner.RunningBatch batch) {
+        var call = new OverdueCall(queue.loop, row.getPayload(), row.getQueryHash(), startNanos, batch);
         callByPayload.put(call.payload, call);
         waitForCall(call, row);
         duplicateIfBlocked(call, row.job().deadlineNanos);
@@ -49,8 +53,8 @@ final class OverdueCalls {
     }
 
     /**
-     * Gives up the calls that became overdue after {@code controlStartNanos}, because their process has stalled. The rows of the
-     * first are suspected, and the others run again.
+     * Gives up the calls that became overdue after {@code controlStartNanos}, because their process has stalled. The rows of
+     * {@linkplain #selectSuspects some} are suspected, and the others run again.
      */
     void abandonStalledCalls(long controlStartNanos) {
         List<OverdueCall> stalledCalls = new ArrayList<>();
@@ -62,9 +66,9 @@ final class OverdueCalls {
                 queue.reporter.pauseQuery(call.queryHash);
             }
         }
-        stalledCalls.sort(Comparator.comparingLong(call -> call.startNanos));
+        List<OverdueCall> suspects = selectSuspects(stalledCalls);
         for (OverdueCall call : stalledCalls) {
-            if (call.startNanos - stalledCalls.getFirst().startNanos < BLOCKED_CALL_LAG_NANOS) {
+            if (suspects.contains(call)) {
                 suspectRows(call);
             } else {
                 call.getWaitingRows().forEach(queue.waitingRows::requeueRow);
@@ -72,6 +76,23 @@ final class OverdueCalls {
             callByPayload.remove(call.payload);
             call.abandon();
         }
+    }
+
+    /**
+     * Returns the calls that hold a lock for which another waits. A semaphore or a native lock has no known owner, and the suspects
+     * are then the oldest call and those that still compute.
+     */
+    private List<OverdueCall> selectSuspects(List<OverdueCall> stalledCalls) {
+        List<OverdueCall> lockOwners = callByPayload.values().stream()
+                .filter(call -> call.getState() == BatchRunner.CallState.HOLDS_AWAITED_LOCK)
+                .toList();
+        if (!lockOwners.isEmpty() || stalledCalls.isEmpty()) {
+            return lockOwners;
+        }
+        OverdueCall oldest = Collections.min(stalledCalls, Comparator.comparingLong(call -> call.startNanos));
+        return stalledCalls.stream()
+                .filter(call -> call.equals(oldest) || call.getState() == BatchRunner.CallState.RUNNABLE)
+                .toList();
     }
 
     /** Gives up every call, because its process has failed. Any of their rows may have caused that. */
@@ -108,12 +129,22 @@ final class OverdueCalls {
         }
     }
 
-    /** Also runs the row of {@code call} alone if an earlier call may be blocking it, so that it is not blamed for that. */
+    /**
+     * Also runs the row of {@code call} alone if an earlier call may be blocking it, so that it is not blamed for that. That starts a
+     * process, which would take the CPU time of a call that is only slow.
+     */
     private void duplicateIfBlocked(OverdueCall call, long deadlineNanos) {
         if (!queue.hasSandbox()
                 || queue.countIsolatedJobs() >= MAX_ISOLATED_DUPLICATE_COUNT
                 || callByPayload.values().stream()
                         .noneMatch(other -> call.overdueSinceNanos - other.overdueSinceNanos >= BLOCKING_CALL_NANOS)) {
+            return;
+        }
+        long nowNanos = queue.loop.nanoTime();
+        if (call.getState() != BatchRunner.CallState.WAITING && nowNanos - call.overdueSinceNanos < SPIN_LOCK_NANOS) {
+            if (nowNanos + STATE_POLL_NANOS < deadlineNanos) {
+                call.isolatedJob = queue.loop.schedule(STATE_POLL_NANOS, () -> duplicateIfBlocked(call, deadlineNanos));
+            }
             return;
         }
         var listener = new ScoreListener() {

@@ -1,11 +1,15 @@
 package io.shunt.worker.scoring;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Scores rows of jobs. */
 final class RowBatch extends WatchedBatch {
+    /** Applies to a call that computes before any has shown the scorer's cost, as when a rule first needs an {@code on_demand} one. */
+    private static final long FIRST_CALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+
     /** Empty once the batch is overdue, so that a call that never returns retains no job. */
     private List<ScoreJob.Row> rows;
 
@@ -22,6 +26,17 @@ final class RowBatch extends WatchedBatch {
         return queue.profile.getOverdueNanos(rows.size());
     }
 
+    @Override
+    boolean isDelayTolerated(long nowNanos) {
+        return !queue.profile.hasSamples()
+                && nowNanos - startNanos < FIRST_CALL_TIMEOUT_NANOS
+                && getRunningBatch().getCallState() == BatchRunner.CallState.RUNNABLE;
+    }
+
+    boolean containsQuery(int queryHash) {
+        return rows.stream().anyMatch(row -> row.getQueryHash() == queryHash);
+    }
+
     private boolean hasSharedCall() {
         return queue.profile.hasBatchCalls() && rows.size() > 1;
     }
@@ -31,7 +46,7 @@ final class RowBatch extends WatchedBatch {
         overdueRowIndex = runningCall.earlierRows().getEndIndex();
         if (isSuperseded) {
             releaseRows(runningCall.earlierRows(), overdueRowIndex);
-            thread.setThrottled(true);
+            getRunningBatch().setThrottled(true);
             return;
         }
         if (hasSharedCall()) {
@@ -40,7 +55,7 @@ final class RowBatch extends WatchedBatch {
         } else {
             ScoreJob.Row row = rows.get(overdueRowIndex);
             releaseRows(runningCall.earlierRows(), overdueRowIndex + 1);
-            overdueCall = queue.overdueCalls.addCall(row, runningCall.startNanos(), thread);
+            overdueCall = queue.overdueCalls.addCall(row, runningCall.startNanos(), getRunningBatch());
         }
         if (queue.runningBatches.needsNewProcess()) {
             queue.replaceProcess();
@@ -51,7 +66,7 @@ final class RowBatch extends WatchedBatch {
     private void splitOverdueCall(List<ScoreJob.Row> callRows) {
         int initialFailoverCount = queue.control.getFailoverCount();
         queue.control.requestOutcome(outcome -> {
-            thread.setThrottled(true);
+            getRunningBatch().setThrottled(true);
             for (ScoreJob.Row row : callRows) {
                 if (outcome == ControlRow.Outcome.UNAVAILABLE
                         || queue.control.getFailoverCount() != initialFailoverCount) {

@@ -34,6 +34,10 @@ final class RunningBatches {
         rowCount -= batchRowCount;
     }
 
+    boolean containsQuery(int queryHash) {
+        return batches.stream().anyMatch(batch -> batch instanceof RowBatch rowBatch && rowBatch.containsQuery(queryHash));
+    }
+
     /** Notes that the worker has left the process of every running batch. */
     void supersedeAll() {
         batches.forEach(WatchedBatch::supersede);

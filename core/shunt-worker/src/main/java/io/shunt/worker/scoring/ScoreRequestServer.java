@@ -61,7 +61,7 @@ public final class ScoreRequestServer implements Component {
         heldBytes += byteCount;
         // In order of deadline, a row that only ran beside a fatal one overtakes the many rows of a long query.
         Cancellable job = key.isIsolated()
-                ? executor.submitIsolated(stage, request.getPayload(), deadlineNanos, deadlineNanos, replier)
+                ? executor.submitIsolated(stage, request.getPayload(), request.getQueryHash(), deadlineNanos, replier)
                 : executor.submit(
                         stage,
                         List.of(request.getPayload()),

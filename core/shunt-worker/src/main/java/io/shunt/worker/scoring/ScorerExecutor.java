@@ -131,13 +131,13 @@ public final class ScorerExecutor {
 
     /** Like {@link #submit}, for one row that must not run beside others. */
     Cancellable submitIsolated(
-            ScoreStage stage, ByteString payload, long dueNanos, long deadlineNanos, ScoreListener listener) {
+            ScoreStage stage, ByteString payload, int queryHash, long deadlineNanos, ScoreListener listener) {
         return submitToEachScorer(
                 stage,
                 1,
                 listener,
-                (queue, scorerListener) -> queue.submitIsolatedJob(new ScoreJob(
-                        List.of(payload), _ -> 0, dueNanos, deadlineNanos, scorerListener, nextSequence++)));
+                (queue, scorerListener) -> queue.submitSuspectedRow(queryHash, new ScoreJob(
+                        List.of(payload), _ -> 0, deadlineNanos, deadlineNanos, scorerListener, nextSequence++)));
     }
 
     private Cancellable submitToEachScorer(

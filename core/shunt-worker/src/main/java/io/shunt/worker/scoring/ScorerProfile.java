@@ -106,6 +106,10 @@ final class ScorerProfile {
         }
     }
 
+    boolean hasSamples() {
+        return batchCount > 0;
+    }
+
     void recordOutcome(boolean hasFailed) {
         failureShare += ((hasFailed ? 1 : 0) - failureShare) / MEAN_BATCH_COUNT;
     }

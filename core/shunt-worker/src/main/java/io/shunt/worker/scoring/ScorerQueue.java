@@ -77,6 +77,18 @@ final class ScorerQueue {
         return () -> waitingRows.cancelJob(job);
     }
 
+    /** The standby may serve the row only while its query, which may have further harmful rows, cannot end the shared process. */
+    Cancellable submitSuspectedRow(int queryHash, ScoreJob job) {
+        ScorerSandbox sandbox = findSandbox();
+        if (sandbox != null
+                && getOverdueCallCount() == 0
+                && !runningBatches.containsQuery(queryHash)
+                && sandbox.tryIsolateStandby()) {
+            reporter.pauseQuery(queryHash);
+        }
+        return submitIsolatedJob(job);
+    }
+
     Cancellable submitIsolatedJob(ScoreJob job) {
         ScorerSandbox sandbox = findSandbox();
         if (sandbox == null) {

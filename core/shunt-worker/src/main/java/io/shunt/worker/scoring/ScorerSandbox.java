@@ -30,5 +30,11 @@ public interface ScorerSandbox {
     /** Returns whether the isolated process is ready, and starts it otherwise. */
     boolean prepareIsolatedProcess();
 
+    /**
+     * Makes the standby the isolated process if there is none, so that its first row waits for no start, and starts another standby.
+     * Returns false if none is ready, or if this has happened within a minute.
+     */
+    boolean tryIsolateStandby();
+
     void killIsolatedProcess();
 }

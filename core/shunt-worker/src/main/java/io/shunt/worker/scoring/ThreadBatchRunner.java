@@ -24,6 +24,12 @@ public record ThreadBatchRunner(Processor processor, BatchScorer scorer, ScorerL
                 return run.truncateIfStartedBy(maxStartNanos);
             }
 
+            /** Nothing samples these threads, so only its timeout judges a call. */
+            @Override
+            public CallState getCallState() {
+                return CallState.WAITING;
+            }
+
             @Override
             public void setThrottled(boolean throttled) {
                 thread.setThrottled(throttled);

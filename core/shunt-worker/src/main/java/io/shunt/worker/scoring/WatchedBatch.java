@@ -1,5 +1,8 @@
 package io.shunt.worker.scoring;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Processor;
@@ -7,14 +10,16 @@ import java.util.List;
 
 /** A running batch. It counts against the scorer's concurrency until it ends or has an overdue call. */
 abstract class WatchedBatch {
+    private static final long TOLERANCE_POLL_NANOS = MILLISECONDS.toNanos(10);
+
     final ScorerQueue queue;
     final long startNanos;
-    Processor.IsolatedThread thread = _ -> {};
     boolean detached;
 
     /** Whether the worker has left the batch's process for the standby, so that a delay says nothing about the row. */
     boolean isSuperseded;
 
+    private BatchRunner.@Nullable RunningBatch runningBatch;
     private int rowCount;
     private Cancellable watchdog = () -> {};
 
@@ -29,6 +34,15 @@ abstract class WatchedBatch {
 
     abstract void onFinished(BatchResult result);
 
+    /** Returns whether a call that has outlasted {@link #getOverdueNanos} gets more time. */
+    boolean isDelayTolerated(long nowNanos) {
+        return false;
+    }
+
+    final BatchRunner.RunningBatch getRunningBatch() {
+        return requireNonNull(runningBatch);
+    }
+
     void supersede() {
         isSuperseded = true;
     }
@@ -39,7 +53,7 @@ abstract class WatchedBatch {
         long overdueNanos = getOverdueNanos();
         BatchRunner.RunningBatch batch =
                 queue.getRunner().startBatch(payloads, queue.profile.getMaxBatchCpuNanos(), this::finish);
-        thread = batch;
+        runningBatch = batch;
         watchdog = queue.loop.schedule(overdueNanos, () -> checkProgress(batch, overdueNanos));
     }
 
@@ -50,6 +64,10 @@ abstract class WatchedBatch {
             watchdog = queue.loop.schedule(
                     Math.min(batch.getCallStartNanos() - nowNanos, 0) + overdueNanos,
                     () -> checkProgress(batch, overdueNanos));
+            return;
+        }
+        if (isDelayTolerated(nowNanos)) {
+            watchdog = queue.loop.schedule(TOLERANCE_POLL_NANOS, () -> checkProgress(batch, overdueNanos));
             return;
         }
         detached = true;

@@ -1,5 +1,10 @@
 package io.shunt.node.sandbox;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashMap;
+import java.lang.management.ThreadInfo;
+import io.shunt.worker.scoring.BatchRunner.CallState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -18,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * In a scorer process, keeps calls that spin from taking the CPU time of the others. Of the long calls that a query waits
  * for, those with the least CPU time run, one for each processor. A call that only blocks is never suspended.
  * It samples the calls only while the worker has found one overdue, so a healthy process has no timer.
+ * Each sample also publishes the {@link CallState} of every call.
  */
 final class CallThrottle {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -30,11 +36,18 @@ final class CallThrottle {
     /** Has a permit if a batch has become overdue since the last sample. No thread that can be suspended uses it. */
     private final Semaphore wakeUps = new Semaphore(0);
 
+    private final ProgressTable progress;
+
+    CallThrottle(ProgressTable progress) {
+        this.progress = progress;
+    }
+
     /** One batch. Its calls before the running one take far less than {@link #LONG_CALL_CPU_NANOS}. */
     final class Entry {
         private final ThreadThrottle.Lease lease = throttle.new Lease();
         private volatile @Nullable SuspendableThread thread;
         private long startCpuNanos;
+        private long sampledCpuNanos = -1;
 
         /** Whether no query waits for the running call. */
         private volatile boolean isAbandoned;
@@ -88,9 +101,42 @@ final class CallThrottle {
             wakeUps.drainPermits();
             while (entryBySlot.values().stream().anyMatch(entry -> entry.isOverdue)) {
                 throttleLongCalls(processorCount);
+                publishCallStates();
                 Thread.sleep(INTERVAL_MILLIS);
             }
         }
+    }
+
+    private void publishCallStates() {
+        Map<Integer, ThreadInfo> threadBySlot = new HashMap<>();
+        Map<Integer, Entry> entries = Map.copyOf(entryBySlot);
+        entries.forEach((slotIndex, entry) -> {
+            Thread thread = entry.thread;
+            ThreadInfo info = thread == null ? null : THREADS.getThreadInfo(thread.threadId());
+            if (info != null) {
+                threadBySlot.put(slotIndex, info);
+            }
+        });
+        Set<Long> lockOwnerIds =
+                threadBySlot.values().stream().map(ThreadInfo::getLockOwnerId).collect(Collectors.toSet());
+        threadBySlot.forEach((slotIndex, info) -> {
+            Entry entry = requireNonNull(entries.get(slotIndex));
+            long cpuNanos = THREADS.getThreadCpuTime(info.getThreadId());
+            // A thread that is blocked in native code has the state RUNNABLE.
+            boolean waits = cpuNanos == entry.sampledCpuNanos
+                    && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
+            entry.sampledCpuNanos = cpuNanos;
+            CallState state = lockOwnerIds.contains(info.getThreadId())
+                    ? CallState.HOLDS_AWAITED_LOCK
+                    : waits ? CallState.WAITING : CallState.RUNNABLE;
+            // The slot passes to another batch only after the removal of its entry.
+            entryBySlot.computeIfPresent(slotIndex, (_, current) -> {
+                if (current.equals(entry)) {
+                    progress.setCallState(slotIndex, state);
+                }
+                return current;
+            });
+        });
     }
 
     private void throttleLongCalls(int processorCount) {

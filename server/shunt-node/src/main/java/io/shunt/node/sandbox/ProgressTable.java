@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import io.shunt.worker.scoring.BatchRunner.CallState;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -25,7 +26,7 @@ final class ProgressTable {
 
     private static final int TRUNCATED = 1 << 30;
 
-    /** The number of calls that have started, and the bit {@link #TRUNCATED}. */
+    /** A slot's first int is the number of calls that have started, with the bit {@link #TRUNCATED}. Its second is a {@link CallState}. */
     private static final VarHandle STATE = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     private final ByteBuffer buffer;
@@ -56,6 +57,17 @@ final class ProgressTable {
 
     void resetSlot(int slotIndex) {
         STATE.setVolatile(buffer, slotIndex * SLOT_BYTES, 0);
+        setCallState(slotIndex, CallState.RUNNABLE);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Both processes run the same classes.
+    void setCallState(int slotIndex, CallState state) {
+        STATE.setVolatile(buffer, slotIndex * SLOT_BYTES + Integer.BYTES, state.ordinal());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    CallState getCallState(int slotIndex) {
+        return CallState.values()[(int) STATE.getVolatile(buffer, slotIndex * SLOT_BYTES + Integer.BYTES)];
     }
 
     int getRowIndex(int slotIndex) {

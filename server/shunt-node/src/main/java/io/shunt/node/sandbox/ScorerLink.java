@@ -64,6 +64,11 @@ final class ScorerLink implements ScorerSandbox {
     }
 
     @Override
+    public boolean tryIsolateStandby() {
+        return supervisor.tryIsolateStandby();
+    }
+
+    @Override
     public void killIsolatedProcess() {
         supervisor.killIsolatedProcess();
     }
@@ -130,6 +135,11 @@ final class ScorerLink implements ScorerSandbox {
             }
             warmUpPayload = null;
             return new BatchRunner.RunningCall(startNanos, BatchResult.createLost(rowIndex.getAsInt()));
+        }
+
+        @Override
+        public BatchRunner.CallState getCallState() {
+            return pending == null || hasResult ? BatchRunner.CallState.RUNNABLE : pending.getCallState();
         }
 
         @Override

@@ -68,7 +68,7 @@ public final class ScorerMain {
         try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             listener.bind(UnixDomainSocketAddress.of(getSocketPath(directory)));
             var requests = new Connection(listener.accept());
-            var throttle = new CallThrottle();
+            var throttle = new CallThrottle(progress);
             BatchServer server = createServer(requests, listener.accept(), directory, progress, throttle);
             startService("call-throttle", directory, throttle::throttleCalls);
             server.serveMessages(requests.input);

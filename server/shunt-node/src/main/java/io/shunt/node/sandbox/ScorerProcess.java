@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import io.shunt.worker.scoring.BatchRunner;
 import com.google.protobuf.ByteString;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
@@ -75,6 +76,10 @@ final class ScorerProcess {
         /** Returns the first row of the running call. After the result, the slot may be another batch's. */
         int getRowIndex() {
             return Math.max(0, progress.getRowIndex(slotIndex));
+        }
+
+        BatchRunner.CallState getCallState() {
+            return progress.getCallState(slotIndex);
         }
 
         /** Makes the running call the last one, and returns its first row. Returns nothing if the batch has a result. */

@@ -51,6 +51,9 @@ final class ScorerSupervisor {
     /** Each call that exits leaves a thread behind. */
     private static final int MAX_ISOLATED_FATAL_CALL_COUNT = 256;
 
+    /** Rows that end one isolated process after another must not keep the shared process without a standby. */
+    private static final long STANDBY_ISOLATION_INTERVAL_NANOS = SECONDS.toNanos(60);
+
     private final SealedScorers files;
     private final ScorerConfig config;
     private final boolean isParentFirst;
@@ -89,6 +92,7 @@ final class ScorerSupervisor {
     private volatile boolean isStalled;
 
     private final AtomicBoolean isIsolatedRequested = new AtomicBoolean();
+    private long nextStandbyIsolationNanos = System.nanoTime();
 
     /** Blocks until the shared process has created the scorer {@code config} of {@code files}. */
     ScorerSupervisor(SealedScorers files, ScorerConfig config, boolean isParentFirst, Path crashReportFile)
@@ -157,6 +161,24 @@ final class ScorerSupervisor {
         isIsolatedRequested.set(true);
         LockSupport.unpark(supervisor);
         return false;
+    }
+
+    synchronized boolean tryIsolateStandby() {
+        ScorerProcess process = standby.get();
+        if (isClosed
+                || isolated.current != null
+                || isolated.starting != null
+                || System.nanoTime() - nextStandbyIsolationNanos < 0
+                || !shared.isCurrent()
+                || process == null
+                || !process.isIntact()
+                || !standby.compareAndSet(process, null)) {
+            return false;
+        }
+        isolated.current = process;
+        nextStandbyIsolationNanos = System.nanoTime() + STANDBY_ISOLATION_INTERVAL_NANOS;
+        LockSupport.unpark(supervisor);
+        return true;
     }
 
     void killIsolatedProcess() {
@@ -307,8 +329,9 @@ final class ScorerSupervisor {
 
     private void superviseIsolated() {
         ScorerProcess started = isolated.finishStart();
-        if (started != null) {
-            isolated.current = started;
+        ScorerProcess replaced = started == null ? null : replaceIsolatedProcess(started);
+        if (replaced != null) {
+            replaced.kill();
         }
         ScorerProcess process = isolated.current;
         if (process != null
@@ -321,6 +344,13 @@ final class ScorerSupervisor {
         }
     }
 
+    /** Returns the standby that became the isolated process just as the start of {@code started} began or ended. */
+    private synchronized @Nullable ScorerProcess replaceIsolatedProcess(ScorerProcess started) {
+        ScorerProcess previous = isolated.current;
+        isolated.current = started;
+        return previous;
+    }
+
     /** A process and its successor. Only the supervisor starts one. */
     private final class Slot {
 
@@ -329,8 +359,7 @@ final class ScorerSupervisor {
         /** Equals {@link #current} once that is to be replaced or killed. */
         volatile @Nullable ScorerProcess obsolete;
 
-        @Nullable
-        ScorerProcess starting;
+        volatile @Nullable ScorerProcess starting;
 
         private @Nullable FutureTask<ScorerProcess> loading;
         private long startNanos;
@@ -385,20 +414,21 @@ final class ScorerSupervisor {
         /** Returns the starting process once it is ready. */
         @Nullable
         ScorerProcess finishStart() {
-            if (starting == null || loading == null) {
+            ScorerProcess process = starting;
+            if (process == null || loading == null) {
                 return null;
             }
             if (!loading.isDone()) {
                 if (System.nanoTime() - startNanos > timeoutNanos << backoffExponent) {
-                    starting.kill();
+                    process.kill();
                 }
                 return null;
             }
-            ScorerProcess loaded = loading.state() == Future.State.SUCCESS && starting.isIntact() ? starting : null;
+            ScorerProcess loaded = loading.state() == Future.State.SUCCESS && process.isIntact() ? process : null;
             if (loaded != null) {
                 backoffExponent = 0;
             } else {
-                starting.kill();
+                process.kill();
                 recordFailedStart(
                         loading.state() == Future.State.FAILED
                                 ? loading.exceptionNow().toString()

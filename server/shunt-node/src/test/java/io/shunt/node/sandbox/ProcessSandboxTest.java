@@ -1,5 +1,6 @@
 package io.shunt.node.sandbox;
 
+import io.shunt.worker.scoring.BatchRunner.CallState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -149,6 +150,61 @@ class ProcessSandboxTest {
             }
 
             assertThat(processIds.get(2)).isEqualTo(processIds.get(0)).isNotEqualTo(processIds.get(1));
+        }
+    }
+
+    @Test
+    void standbyBecomesTheIsolatedProcessOnceAndIsReplaced() throws IOException {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            ScorerSupervisor supervisor = sandbox.getSupervisor("risk");
+            waitForStandby(sandbox);
+
+            assertThat(supervisor.tryIsolateStandby()).isTrue();
+
+            assertThat(supervisor.prepareIsolatedProcess()).isTrue();
+            assertThat(supervisor.findIsolatedProcess().computeScore(encodeScan("sound")))
+                    .isNotEqualTo(computeScore(sandbox, "sound"));
+            waitForStandby(sandbox);
+            supervisor.killIsolatedProcess();
+            assertThat(waitUntil(() -> supervisor.findIsolatedProcess() == null, TIMEOUT))
+                    .isTrue();
+            assertThat(supervisor.tryIsolateStandby()).isFalse();
+        }
+    }
+
+    /** Spins, or else sleeps with its lock held, and never returns. */
+    public static final class LockingScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            while (scan.parcel().equals("spins")) {
+                Thread.onSpinWait();
+            }
+            return scan.parcel().equals("CONTROL") ? 0 : waitWithLock();
+        }
+
+        private synchronized int waitWithLock() {
+            return new CompletableFuture<Integer>().join();
+        }
+    }
+
+    @Test
+    void reportsWhichOverdueCallHoldsALockWhichWaitsAndWhichComputes() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createForClass("risk", LockingScorer.class.getName(), List.of(), Map.of()))) {
+            ScorerProcess.PendingBatch spinning = sendBatch(sandbox, new CompletableFuture<>(), "spins");
+            ScorerProcess.PendingBatch owner = sendBatch(sandbox, new CompletableFuture<>(), "locks");
+            var _ = owner.truncateBatch();
+            assertThat(waitUntil(() -> owner.getCallState() == CallState.WAITING, TIMEOUT))
+                    .isTrue();
+
+            ScorerProcess.PendingBatch blocked = sendBatch(sandbox, new CompletableFuture<>(), "locks");
+
+            assertThat(waitUntil(
+                            () -> blocked.getCallState() == CallState.WAITING
+                                    && owner.getCallState() == CallState.HOLDS_AWAITED_LOCK,
+                            TIMEOUT))
+                    .isTrue();
+            assertThat(spinning.getCallState()).isEqualTo(CallState.RUNNABLE);
         }
     }
 

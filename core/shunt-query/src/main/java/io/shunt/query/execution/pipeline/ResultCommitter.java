@@ -42,6 +42,7 @@ public final class ResultCommitter {
     public void commitRow(Attempt attempt, Row row, RowResults results, int rowIndex, long nowNanos) {
         ScoreFailure failure = results.findFailure(rowIndex);
         if (failure != null) {
+            pipeline.getScoreFailures().recordOverdueCall(row, attempt, failure);
             // The fault of one worker only moves a batch.
             if (!RowResults.isScorerFault(failure) || failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED) {
                 pipeline.getReuse().releaseClaims();

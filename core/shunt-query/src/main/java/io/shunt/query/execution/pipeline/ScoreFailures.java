@@ -71,7 +71,7 @@ public final class ScoreFailures {
         this.listsFailedRows = listsFailedRows;
     }
 
-    /** Takes a held row if an earlier query's failure keeps it from the shared processes, and returns whether it did. */
+    /** Takes a held row if an earlier failure keeps it out of batches, and returns whether it did. */
     boolean interceptRow(Row row, long nowNanos) {
         ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(getScorerDigest(), row.getKey());
         row.failedScorers = row.failedScorers.plus(rowSuspectedScorers);
@@ -86,7 +86,20 @@ public final class ScoreFailures {
         if (isSuspected) {
             isolationQueue.add(row);
         }
-        return isSuspected;
+        return isSuspected || awaitIfOverdue(row);
+    }
+
+    /** Lets a row wait for its overdue calls if it needs their scorer, and returns whether it does. */
+    private boolean awaitIfOverdue(Row row) {
+        ScorerSet overdueScorers = recovery.getOverdueRows().findScorers(getScorerDigest(), row.getKey());
+        row.failedScorers = row.failedScorers.plus(overdueScorers);
+        if (!overdueScorers.containsAny(listMissingScorers(row)) || !suspectedScorers.isEmpty()) {
+            return false;
+        }
+        RowRecovery rowRecovery = createRecovery(row, /* isNewSuspect= */ false);
+        rowRecovery.request = recovery.awaitOverdueRow(
+                describeRow(row), pipeline.getDeadlines().getRowDeadlineNanos(row), rowRecovery);
+        return true;
     }
 
     /** Returns the scorers that the row is known to need, and whose scores it lacks. */
@@ -150,6 +163,22 @@ public final class ScoreFailures {
             failRow(row, failure);
         }
         return isNeeded;
+    }
+
+    /** It must precede the release of the row's subscribers, which then wait for the same call. */
+    void recordOverdueCall(Row row, Attempt attempt, ScoreFailure failure) {
+        if (failure.getCause() != ScoreFailure.Cause.OVERDUE || row.isFinished()) {
+            return;
+        }
+        int scorerIndex = failure.getScorerIndex();
+        // A copy of the late task may have started a call too.
+        Attempt owner = row.state == Row.State.RUNNING ? requireNonNull(row.attempt) : attempt;
+        for (Attempt caller : List.of(attempt, owner)) {
+            if (caller.task.getFragment().scorers().contains(scorerIndex)) {
+                recovery.getOverdueRows()
+                        .addCall(getScorerDigest(), row.getKey(), scorerIndex, caller.task.getNode().getId());
+            }
+        }
     }
 
     /** Takes a row from its owner after {@code attempt} could not score it, unless the row should move with its batch. */
