@@ -1,5 +1,6 @@
 package io.shunt.query.cost;
 
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.protocol.wire.WorkerLoad;
@@ -275,6 +276,17 @@ public final class CostModel implements ScorerCosts {
     /** Returns the delay that one exchange with a worker of {@code pool} is worth. */
     public double getExchangeCost(NodePool pool) {
         return computePrice(pool.getUtilization()) * predictExchangeNanos(pool);
+    }
+
+    /** Returns the cost of a delay. Its weight rises as it approaches half of the slack, after which no replacement could finish. */
+    public static double weighDelay(double delayNanos, long slackNanos) {
+        return delayNanos / Math.max(1e-3, 1 - 2 * delayNanos / Math.max(1, slackNanos));
+    }
+
+    /** Returns the delay that one task with {@code work} adds to other queries, in the pool of {@code node}. */
+    public double computeTaskPrice(NodeModel node, Work work) {
+        NodePool pool = node.getMember().getRole() == NodeRole.INTAKE ? intakePool : joinPool;
+        return computePrice(pool.getUtilization()) * (pool.predictRunNanos(work) + predictExchangeNanos(pool));
     }
 
     private double predictExchangeNanos(NodePool pool) {

@@ -151,14 +151,9 @@ final class ShapeEstimator {
                 ? model.getConfig().exchangeCpuNanos / batchRowCount + CostModel.CPU_NANOS_PER_BYTE * bytes
                 : 0;
         double latencyNanos = waitNanos + batchRowCount * rowNanos;
-        double totalNanos = computeUrgency(latencyNanos) * latencyNanos / batchRowCount
+        double totalNanos = CostModel.weighDelay(latencyNanos, query.getDeadlineNanos() - nowNanos) / batchRowCount
                 + price * (rowNanos + occupiedNanos + pool.predictRunNanos(new Work(0, shippingNanos)));
         return new Cost(rowWork.getTotalNanos() + shippingNanos, waitNanos / batchRowCount, bytes, totalNanos)
                 .multiply(fragment.rowShare());
-    }
-
-    /** Returns the weight of a delay. It rises as the delay approaches half of the slack, after which no replacement could finish. */
-    private double computeUrgency(double latencyNanos) {
-        return 1 / Math.max(1e-3, 1 - 2 * latencyNanos / Math.max(1, query.getDeadlineNanos() - nowNanos));
     }
 }

@@ -24,7 +24,7 @@ public final class HealthRule implements ReplanRule {
             return null;
         }
         NodeModel node = task.getNode();
-        if (!task.isReplaced() && node.getFailedNanos(nowNanos) > computeToleranceNanos(task, nowNanos)) {
+        if (!task.isReplaced() && node.isFailed() && isMovingCheaper(task, nowNanos)) {
             return new Decision.Replace(
                     Trigger.HEALTH,
                     "%s was %s for %d ms"
@@ -36,8 +36,11 @@ public final class HealthRule implements ReplanRule {
         return task.isQuiet(nowNanos) ? new Decision.Probe() : null;
     }
 
-    /** A batch is cheap to repeat. A part is not, and a large one can stall any coordinator, so it spends its spare slack. */
-    private long computeToleranceNanos(TaskStatus task, long nowNanos) {
-        return task.isPart() ? config.getStepNanos(task.getSlackNanos(nowNanos) - 2 * config.memoryNanos) : 0;
+    /** A part is costly to repeat, and a large one can stall any coordinator, so it spends its spare slack. */
+    private boolean isMovingCheaper(TaskStatus task, long nowNanos) {
+        long slackNanos = task.getSlackNanos(nowNanos);
+        return task.isPart()
+                ? task.getNode().getFailedNanos(nowNanos) > config.getStepNanos(slackNanos - 2 * config.memoryNanos)
+                : MoveCosts.ofSilentBatch(task, config.getStepNanos(slackNanos), nowNanos).isMovingCheaper();
     }
 }

@@ -46,6 +46,12 @@ public interface TaskStatus {
     /** Returns the estimated CPU time of the task's rows, which is 0 unless they were shipped. */
     double getWorkNanos();
 
+    /** Returns the part of {@link #getWorkNanos} that is scoring. */
+    double getScoreWorkNanos();
+
+    /** Returns the delay that a copy of the task would add to other queries, which is its worker time at the price of its pool. */
+    double estimateCopyPriceNanos();
+
     /** Returns whether the task has taken longer than such tasks do on healthy nodes. */
     default boolean isOverdue(long nowNanos) {
         return getElapsedNanos(nowNanos) > getUsualLatencyNanos();

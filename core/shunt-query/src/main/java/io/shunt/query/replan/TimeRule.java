@@ -24,14 +24,7 @@ public final class TimeRule implements ReplanRule {
         String reason = switch (task.getState()) {
             case LOST -> "no longer has the task";
             case RETURNED -> "was too slow to finish the task in the planned time";
-            case RUNNING ->
-                isAtRisk(task, nowNanos) && trySpendBudget(task, nowNanos)
-                        ? "has taken %d ms, and %d ms remain; staying costs that time again, and moving %d ms"
-                                .formatted(
-                                        task.getElapsedNanos(nowNanos) / 1_000_000,
-                                        task.getSlackNanos(nowNanos) / 1_000_000,
-                                        estimateMoveNanos(task) / 1_000_000)
-                        : null;
+            case RUNNING -> describeCheaperMove(task, nowNanos);
             case REJECTED, COMPLETED, CANCELLED -> null;
         };
         return reason == null ? null : new Decision.Replace(Trigger.TIME, task.getNode() + " " + reason);
@@ -44,19 +37,21 @@ public final class TimeRule implements ReplanRule {
                 (_, spentNanos) -> Math.max(0, spentNanos - config.duplicateBudget * getCostNanos(task)));
     }
 
-    private boolean isAtRisk(TaskStatus task, long nowNanos) {
-        // Latencies have a heavy tail, so a late task is expected to take as long again.
-        long stayNanos = task.getElapsedNanos(nowNanos);
+    /** Returns null if the task stays. Its placement is valid for the usual latency, and the alternatives are costed after that. */
+    private @Nullable String describeCheaperMove(TaskStatus task, long nowNanos) {
         // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
-        return stayNanos > estimateMoveNanos(task)
-                && stayNanos > 2 * config.getStepNanos(stayNanos + task.getSlackNanos(nowNanos))
-                && !task.isPart();
-    }
-
-    /** Returns the latency of a copy, plus the delay that it adds to other tasks, which grows with the utilization. */
-    private static long estimateMoveNanos(TaskStatus task) {
-        double utilization = task.getNode().getLoad().getUtilization();
-        return (long) ((1 + utilization * utilization) * task.getUsualLatencyNanos());
+        if (!task.isOverdue(nowNanos) || task.isPart()) {
+            return null;
+        }
+        MoveCosts costs = MoveCosts.ofLateTask(task, nowNanos);
+        return costs.isMovingCheaper() && trySpendBudget(task, nowNanos)
+                ? "has taken %d ms, valid up to %d ms, and %d ms remain; %s"
+                        .formatted(
+                                task.getElapsedNanos(nowNanos) / 1_000_000,
+                                task.getUsualLatencyNanos() / 1_000_000,
+                                task.getSlackNanos(nowNanos) / 1_000_000,
+                                costs.describe())
+                : null;
     }
 
     private double getCostNanos(TaskStatus task) {

@@ -22,6 +22,8 @@ final class FakeTask implements Reoptimizer.Target {
     Lane lane = Lane.SCREEN;
     long deadlineNanos = 1_000 * MILLISECOND;
     long usualLatencyNanos = Long.MAX_VALUE;
+    double scoreWorkNanos;
+    double copyPriceNanos;
     boolean quiet;
     boolean costly;
     int probeCount;
@@ -89,6 +91,16 @@ final class FakeTask implements Reoptimizer.Target {
     @Override
     public double getWorkNanos() {
         return (double) CONFIG.maxBatchNanos;
+    }
+
+    @Override
+    public double getScoreWorkNanos() {
+        return scoreWorkNanos;
+    }
+
+    @Override
+    public double estimateCopyPriceNanos() {
+        return copyPriceNanos;
     }
 
     @Override

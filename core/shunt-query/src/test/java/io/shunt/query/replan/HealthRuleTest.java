@@ -1,5 +1,7 @@
 package io.shunt.query.replan;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.createLoad;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +40,18 @@ class HealthRuleTest {
         assertThat(part.applyRule(rule, CONFIG.silenceNanos)).isEmpty();
         part.deadlineNanos /= 4;
         assertThat(part.applyRule(rule, CONFIG.silenceNanos)).containsExactly(Trigger.HEALTH);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 40", "10000, 111"})
+    void toleratesTheSilenceOfAScoringNodeForThePriceOfACopyOrOneStep(long priceMillis, long toleranceMillis) {
+        task.scoreWorkNanos = task.getWorkNanos();
+        task.copyPriceNanos = priceMillis * 1e6;
+        task.node.markSuspect(0);
+
+        assertThat(task.applyRule(rule, MILLISECONDS.toNanos(toleranceMillis))).isEmpty();
+        assertThat(task.applyRule(rule, MILLISECONDS.toNanos(toleranceMillis + 1)))
+                .containsExactly(Trigger.HEALTH);
     }
 
     @Test

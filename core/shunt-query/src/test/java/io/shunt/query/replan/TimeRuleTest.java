@@ -32,23 +32,25 @@ class TimeRuleTest {
     }
 
     @Test
-    void duplicatesOnlyAnOverdueTaskThatHasUsedItsShareOfTheTime() {
+    void duplicatesOnlyAnOverdueTaskWhoseDelayExceedsThePriceOfACopy() {
         FakeTask task = createOverdueTask(Lane.SCREEN);
+        task.usualLatencyNanos = MILLISECOND;
+        task.copyPriceNanos = 10 * MILLISECOND;
 
         assertThat(new FakeTask(State.RUNNING).applyRule(rule, LATE_NANOS)).isEmpty();
-        task.usualLatencyNanos = MILLISECOND;
-        assertThat(task.applyRule(rule, 2 * MILLISECOND)).isEmpty();
-        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
+        assertThat(task.applyRule(rule, 10 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, 12 * MILLISECOND)).containsExactly(Trigger.TIME);
     }
 
     @Test
-    void waitsLongerBeforeItDuplicatesTheTaskOfABusyNode() {
+    void paysAHigherPriceAsTheDeadlineApproaches() {
         FakeTask task = createOverdueTask(Lane.SWEEP);
-        task.getNode().recordLoad(WorkerLoad.newBuilder().setUtilization(1).build(), 0, 0);
+        task.usualLatencyNanos = MILLISECOND;
+        task.copyPriceNanos = 200 * MILLISECOND;
 
-        assertThat(task.applyRule(rule, LATE_NANOS)).isEmpty();
-        task.usualLatencyNanos = LATE_NANOS / 2 - 1;
-        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
+        assertThat(task.applyRule(rule, 50 * MILLISECOND)).isEmpty();
+        task.deadlineNanos = 160 * MILLISECOND;
+        assertThat(task.applyRule(rule, 50 * MILLISECOND)).containsExactly(Trigger.TIME);
     }
 
     @Test

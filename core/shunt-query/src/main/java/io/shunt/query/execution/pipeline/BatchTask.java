@@ -120,7 +120,7 @@ public final class BatchTask extends WorkerTask {
     }
 
     private double getRunNanos() {
-        return getNode().predictRunNanos(new Work(scoreWorkNanos, joinWorkNanos));
+        return getNode().predictRunNanos(getWork());
     }
 
     @Override
@@ -191,8 +191,8 @@ public final class BatchTask extends WorkerTask {
     }
 
     @Override
-    public double getWorkNanos() {
-        return scoreWorkNanos + joinWorkNanos;
+    protected Work getWork() {
+        return new Work(scoreWorkNanos, joinWorkNanos);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.task;
 
+import io.shunt.query.cost.Work;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.plan.Fragment;
@@ -139,8 +140,23 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
-    public double getWorkNanos() {
-        return 0;
+    public final double getWorkNanos() {
+        return getWork().getTotalNanos();
+    }
+
+    @Override
+    public final double getScoreWorkNanos() {
+        return getWork().scoreNanos();
+    }
+
+    /** Returns the estimated work of the shipped rows. */
+    protected Work getWork() {
+        return Work.NONE;
+    }
+
+    @Override
+    public final double estimateCopyPriceNanos() {
+        return tracker.getCostModel().computeTaskPrice(node, getWork());
     }
 
     @Override

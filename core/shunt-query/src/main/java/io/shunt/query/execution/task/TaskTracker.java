@@ -57,6 +57,10 @@ public final class TaskTracker {
         return config;
     }
 
+    CostModel getCostModel() {
+        return model;
+    }
+
     public HealthMonitor getHealth() {
         return health;
     }
