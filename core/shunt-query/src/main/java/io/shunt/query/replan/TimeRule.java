@@ -37,10 +37,11 @@ public final class TimeRule implements ReplanRule {
                 (_, spentNanos) -> Math.max(0, spentNanos - config.duplicateBudget * getCostNanos(task)));
     }
 
-    /** Returns null if the task stays. Its placement is valid for the usual latency, and the alternatives are costed after that. */
+    /** Returns null if the task stays. The alternatives are costed once it has left its validity range. */
     private @Nullable String describeCheaperMove(TaskStatus task, long nowNanos) {
+        long validNanos = computeValidNanos(task, nowNanos);
         // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
-        if (!task.isOverdue(nowNanos) || task.isPart()) {
+        if (task.getElapsedNanos(nowNanos) <= validNanos || task.isPart()) {
             return null;
         }
         MoveCosts costs = MoveCosts.ofLateTask(task, nowNanos);
@@ -48,10 +49,19 @@ public final class TimeRule implements ReplanRule {
                 ? "has taken %d ms, valid up to %d ms, and %d ms remain; %s"
                         .formatted(
                                 task.getElapsedNanos(nowNanos) / 1_000_000,
-                                task.getUsualLatencyNanos() / 1_000_000,
+                                validNanos / 1_000_000,
                                 task.getSlackNanos(nowNanos) / 1_000_000,
                                 costs.describe())
                 : null;
+    }
+
+    /**
+     * Returns the elapsed time up to which a task's node stays valid. Within two steps, its worker returns the unfinished rows or reports
+     * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm.
+     */
+    private long computeValidNanos(TaskStatus task, long nowNanos) {
+        long availableNanos = task.getElapsedNanos(nowNanos) + task.getSlackNanos(nowNanos);
+        return Math.max(task.getUsualLatencyNanos(), 2 * config.getStepNanos(availableNanos));
     }
 
     private double getCostNanos(TaskStatus task) {

@@ -32,25 +32,23 @@ class TimeRuleTest {
     }
 
     @Test
-    void duplicatesOnlyAnOverdueTaskWhoseDelayExceedsThePriceOfACopy() {
+    void duplicatesOnlyAnOverdueTaskThatHasUsedItsShareOfTheTime() {
         FakeTask task = createOverdueTask(Lane.SCREEN);
-        task.usualLatencyNanos = MILLISECOND;
-        task.copyPriceNanos = 10 * MILLISECOND;
 
         assertThat(new FakeTask(State.RUNNING).applyRule(rule, LATE_NANOS)).isEmpty();
-        assertThat(task.applyRule(rule, 10 * MILLISECOND)).isEmpty();
-        assertThat(task.applyRule(rule, 12 * MILLISECOND)).containsExactly(Trigger.TIME);
+        task.usualLatencyNanos = MILLISECOND;
+        assertThat(task.applyRule(rule, 2 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
     }
 
     @Test
-    void paysAHigherPriceAsTheDeadlineApproaches() {
+    void duplicatesATaskOnlyOnceStayingCostsMoreThanThePriceOfACopy() {
         FakeTask task = createOverdueTask(Lane.SWEEP);
         task.usualLatencyNanos = MILLISECOND;
-        task.copyPriceNanos = 200 * MILLISECOND;
+        task.copyPriceNanos = 1_500 * MILLISECOND;
 
-        assertThat(task.applyRule(rule, 50 * MILLISECOND)).isEmpty();
-        task.deadlineNanos = 160 * MILLISECOND;
-        assertThat(task.applyRule(rule, 50 * MILLISECOND)).containsExactly(Trigger.TIME);
+        assertThat(task.applyRule(rule, 260 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, 300 * MILLISECOND)).containsExactly(Trigger.TIME);
     }
 
     @Test
