@@ -45,15 +45,19 @@ class BlockingScorerTest {
                 .isEqualTo(Map.of("", scansPerSecond));
     }
 
-    /** Known issue. See journal/decisions/scorer-batches.md. */
     @Test
     void answersEveryScreenBelowTheCapacityOfAConnectionPool() {
         assertThat(measureScanRates(new ScorerLimits(4, 1), 4, 700, 500)).containsOnlyKeys("");
-        KnownIssue.expectFailure(
-                "outcomes",
-                () -> assertThat(measureScanRates(ScorerLimits.UNDECLARED, 4, 700, 500))
-                        .as("outcomes")
-                        .containsOnlyKeys(""));
+        assertThat(measureScanRates(ScorerLimits.UNDECLARED, 4, 700, 500)).containsOnlyKeys("");
+    }
+
+    /** Eight workers with four connections each score 1,067 scans/s. */
+    @Test
+    void refusesTheExcessOverAnUndeclaredConnectionPool() {
+        Map<String, Integer> rateByErrorCode = measureScanRates(ScorerLimits.UNDECLARED, 4, 2_100, 500);
+
+        assertThat(rateByErrorCode.get("")).isGreaterThan(960);
+        assertThat(rateByErrorCode).containsOnlyKeys("", "OVERLOADED");
     }
 
     /** Eight workers with six calls of 30 ms each score 1,600 scans/s. */

@@ -15,10 +15,12 @@ final class RowBatch extends WatchedBatch {
 
     private @Nullable OverdueCall overdueCall;
     private int overdueRowIndex;
+    private final int startConcurrency;
 
     RowBatch(ScorerQueue queue, List<ScoreJob.Row> rows) {
         super(queue);
         this.rows = rows;
+        startConcurrency = queue.runningBatches.getBatchCount() + 1;
     }
 
     @Override
@@ -83,6 +85,7 @@ final class RowBatch extends WatchedBatch {
         ScoreFailure lastFailure = result.findLastFailure();
         if (result.getEndIndex() > 0 && lastFailure == null) {
             queue.profile.recordCost(result.getEndIndex(), result.cpuNanos, result.wallNanos);
+            queue.profile.recordLatency(startConcurrency, result.getEndIndex(), result.wallNanos, queue.loop.nanoTime());
         }
         if (overdueCall != null) {
             boolean hasOutcome = result.getStartIndex() <= overdueRowIndex && overdueRowIndex < result.getEndIndex();

@@ -20,6 +20,10 @@ final class RunningBatches {
         this.profile = profile;
     }
 
+    int getBatchCount() {
+        return batches.size();
+    }
+
     boolean allowsAnotherBatch() {
         return profile.allowsAnotherBatch(batches.size(), rowCount);
     }

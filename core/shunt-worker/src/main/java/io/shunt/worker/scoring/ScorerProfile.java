@@ -43,6 +43,7 @@ final class ScorerProfile {
 
     private final ScorerLimits limits;
     private final double cpuCores;
+    private final ConcurrencyLimit concurrencyLimit;
     private final double[] recentCpuShares = new double[WINDOW_BATCH_COUNT];
     private final long[] recentWaitNanos = new long[WINDOW_BATCH_COUNT];
     private long batchCount;
@@ -66,6 +67,18 @@ final class ScorerProfile {
     ScorerProfile(ScorerLimits limits, double cpuCores) {
         this.limits = limits;
         this.cpuCores = cpuCores;
+        concurrencyLimit = new ConcurrencyLimit(getMaxAutomaticConcurrency());
+    }
+
+    private int getMaxAutomaticConcurrency() {
+        return (int) Math.min(BatchScorer.CONCURRENCY_LIMIT, MAX_AUTOMATIC_CONCURRENCY_PER_CORE * Math.ceil(cpuCores));
+    }
+
+    /** Records the latency of a successful batch at whose start {@code concurrency} batches were running. */
+    void recordLatency(int concurrency, int rowCount, long wallNanos, long nowNanos) {
+        if (limits.maxConcurrency() == ScorerLimits.AUTOMATIC_CONCURRENCY) {
+            concurrencyLimit.recordCall(concurrency, wallNanos / rowCount, nowNanos);
+        }
     }
 
     /** Records a batch whose last call succeeded. A scorer that throws at once does not show its cost. */
@@ -149,7 +162,7 @@ final class ScorerProfile {
                         * Math.min(MAX_SMALL_BATCH_COUNT_PER_CORE, getMaxBatchCpuNanos() / (batchCpuNanos + 1));
         return (int) Math.min(
                 Math.max(fillingCount, smallCount),
-                Math.min(BatchScorer.CONCURRENCY_LIMIT, MAX_AUTOMATIC_CONCURRENCY_PER_CORE * Math.ceil(cpuCores)));
+                Math.min(getMaxAutomaticConcurrency(), concurrencyLimit.getLimit()));
     }
 
     boolean allowsAnotherBatch(int runningBatchCount, int runningRowCount) {
