@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.runtime.Processor;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;

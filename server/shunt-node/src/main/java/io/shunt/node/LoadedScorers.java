@@ -1,6 +1,5 @@
 package io.shunt.node;
 
-
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.worker.scoring.LoadedScorer;
 import java.util.List;

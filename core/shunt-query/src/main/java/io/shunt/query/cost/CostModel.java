@@ -1,7 +1,7 @@
 package io.shunt.query.cost;
 
-import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ScorerStatistics;
 import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.plan.Site;

@@ -41,6 +41,7 @@ public final class HealthRule implements ReplanRule {
         long slackNanos = task.getSlackNanos(nowNanos);
         return task.isPart()
                 ? task.getNode().getFailedNanos(nowNanos) > config.getStepNanos(slackNanos - 2 * config.memoryNanos)
-                : MoveCosts.ofSilentBatch(task, config.getStepNanos(slackNanos), nowNanos).isMovingCheaper();
+                : MoveCosts.ofSilentBatch(task, config.getStepNanos(slackNanos), nowNanos)
+                        .isMovingCheaper();
     }
 }

@@ -31,6 +31,7 @@ record MoveCosts(double stayNanos, double moveNanos) {
     }
 
     String describe() {
-        return "staying costs %d ms, and moving %d ms".formatted(Math.round(stayNanos / 1e6), Math.round(moveNanos / 1e6));
+        return "staying costs %d ms, and moving %d ms"
+                .formatted(Math.round(stayNanos / 1e6), Math.round(moveNanos / 1e6));
     }
 }

@@ -40,7 +40,8 @@ public final class OverdueRows {
         Set<String> workerIds =
                 previous != null && previous.scorerIndex() == scorerIndex ? previous.workerIds() : new HashSet<>();
         workerIds.add(workerId);
-        entries.putLast(new Key(scorerDigest, rowKey), new Entry(scorerIndex, workerIds, loop.nanoTime() + DURATION_NANOS));
+        entries.putLast(
+                new Key(scorerDigest, rowKey), new Entry(scorerIndex, workerIds, loop.nanoTime() + DURATION_NANOS));
         if (entries.size() > MAX_ROW_COUNT) {
             entries.pollFirstEntry();
         }

@@ -1,7 +1,5 @@
 package io.shunt.query.scoring;
 
-import io.shunt.query.cost.Work;
-import io.shunt.query.cost.NodePool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.RowKey;
@@ -19,7 +17,9 @@ import io.shunt.protocol.wire.ScoreReply;
 import io.shunt.protocol.wire.ScoreRequest;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.SchedulerConfig;
+import io.shunt.query.cost.Work;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -291,7 +291,9 @@ public final class ScoreRecovery implements Component {
                     lastResortIds.add(workerId);
                 }
                 failureByWorkerId.put(workerId, null);
-                for (int scorerIndex : overdueRows.findScorers(row.stage().scorerDigest(), row.key()).indexes()) {
+                for (int scorerIndex : overdueRows
+                        .findScorers(row.stage().scorerDigest(), row.key())
+                        .indexes()) {
                     overdueRows.addCall(row.stage().scorerDigest(), row.key(), scorerIndex, workerId);
                 }
                 retryCounter.increment();

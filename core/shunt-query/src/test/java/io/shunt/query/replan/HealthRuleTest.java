@@ -1,9 +1,8 @@
 package io.shunt.query.replan;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.createLoad;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.CoordinatorRouting;
@@ -13,6 +12,7 @@ import io.shunt.query.replan.TaskStatus.State;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthRuleTest {

@@ -113,10 +113,11 @@ final class ControlRow {
     }
 
     void recordFault(ScoreFailure failure) {
-        // The synthetic control row may be the only one that ends or stalls the process. Beside another overdue call, it
+        // The synthetic control row may be the only one that ends or stalls the process. Beside another overdue call,
+        // it
         // may have waited for that.
-        hasSyntheticProbeFailed |=
-                failure.getCause() == ScoreFailure.Cause.FATAL || (failure.getCause() == ScoreFailure.Cause.OVERDUE && queue.getOverdueCallCount() == 1);
+        hasSyntheticProbeFailed |= failure.getCause() == ScoreFailure.Cause.FATAL
+                || (failure.getCause() == ScoreFailure.Cause.OVERDUE && queue.getOverdueCallCount() == 1);
         boolean isRepeatable =
                 !controlPayload.equals(ScorerProfile.INITIAL_CONTROL_PAYLOAD) || !hasSyntheticProbeFailed;
         health.recordFailure(failure, () -> {

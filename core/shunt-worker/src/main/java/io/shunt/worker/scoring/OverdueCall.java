@@ -3,7 +3,6 @@ package io.shunt.worker.scoring;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.runtime.Processor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,12 @@
 package io.shunt.worker.scoring;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

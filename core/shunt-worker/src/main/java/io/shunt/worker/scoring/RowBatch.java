@@ -1,6 +1,7 @@
 package io.shunt.worker.scoring;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,8 @@ final class RowBatch extends WatchedBatch {
         ScoreFailure lastFailure = result.findLastFailure();
         if (result.getEndIndex() > 0 && lastFailure == null) {
             queue.profile.recordCost(result.getEndIndex(), result.cpuNanos, result.wallNanos);
-            queue.profile.recordLatency(startConcurrency, result.getEndIndex(), result.wallNanos, queue.loop.nanoTime());
+            queue.profile.recordLatency(
+                    startConcurrency, result.getEndIndex(), result.wallNanos, queue.loop.nanoTime());
         }
         if (overdueCall != null) {
             boolean hasOutcome = result.getStartIndex() <= overdueRowIndex && overdueRowIndex < result.getEndIndex();

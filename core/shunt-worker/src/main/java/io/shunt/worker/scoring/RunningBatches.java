@@ -39,7 +39,8 @@ final class RunningBatches {
     }
 
     boolean containsQuery(int queryHash) {
-        return batches.stream().anyMatch(batch -> batch instanceof RowBatch rowBatch && rowBatch.containsQuery(queryHash));
+        return batches.stream()
+                .anyMatch(batch -> batch instanceof RowBatch rowBatch && rowBatch.containsQuery(queryHash));
     }
 
     /** Notes that the worker has left the process of every running batch. */

@@ -136,8 +136,15 @@ public final class ScorerExecutor {
                 stage,
                 1,
                 listener,
-                (queue, scorerListener) -> queue.submitSuspectedRow(queryHash, new ScoreJob(
-                        List.of(payload), _ -> 0, deadlineNanos, deadlineNanos, scorerListener, nextSequence++)));
+                (queue, scorerListener) -> queue.submitSuspectedRow(
+                        queryHash,
+                        new ScoreJob(
+                                List.of(payload),
+                                _ -> 0,
+                                deadlineNanos,
+                                deadlineNanos,
+                                scorerListener,
+                                nextSequence++)));
     }
 
     private Cancellable submitToEachScorer(

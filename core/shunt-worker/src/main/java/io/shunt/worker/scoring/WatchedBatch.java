@@ -1,12 +1,12 @@
 package io.shunt.worker.scoring;
 
-import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.runtime.Processor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A running batch. It counts against the scorer's concurrency until it ends or has an overdue call. */
 abstract class WatchedBatch {

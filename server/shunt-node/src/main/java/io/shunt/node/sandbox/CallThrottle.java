@@ -1,22 +1,22 @@
 package io.shunt.node.sandbox;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashMap;
-import java.lang.management.ThreadInfo;
-import io.shunt.worker.scoring.BatchRunner.CallState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.worker.SuspendableThread;
 import io.shunt.worker.ThreadThrottle;
+import io.shunt.worker.scoring.BatchRunner.CallState;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.shunt.node.sandbox;
 
-import io.shunt.worker.scoring.BatchRunner;
 import com.google.protobuf.ByteString;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.worker.scoring.BatchResult;
+import io.shunt.worker.scoring.BatchRunner;
 import io.shunt.worker.scoring.ScoreException;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.io.DataOutputStream;

@@ -1,6 +1,5 @@
 package io.shunt.node.sandbox;
 
-import io.shunt.worker.scoring.BatchRunner.CallState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import io.shunt.node.fault.ScorerFaults;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.scoring.BatchResult;
+import io.shunt.worker.scoring.BatchRunner.CallState;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
 import java.net.URL;

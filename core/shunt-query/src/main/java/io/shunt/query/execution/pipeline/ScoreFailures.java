@@ -176,7 +176,11 @@ public final class ScoreFailures {
         for (Attempt caller : List.of(attempt, owner)) {
             if (caller.task.getFragment().scorers().contains(scorerIndex)) {
                 recovery.getOverdueRows()
-                        .addCall(getScorerDigest(), row.getKey(), scorerIndex, caller.task.getNode().getId());
+                        .addCall(
+                                getScorerDigest(),
+                                row.getKey(),
+                                scorerIndex,
+                                caller.task.getNode().getId());
             }
         }
     }

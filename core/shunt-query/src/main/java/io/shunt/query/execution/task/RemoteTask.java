@@ -1,8 +1,8 @@
 package io.shunt.query.execution.task;
 
-import io.shunt.query.cost.Work;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.Work;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Reoptimizer;
 import io.shunt.query.replan.Revision;
