@@ -24,7 +24,7 @@ public record ThreadBatchRunner(Processor processor, BatchScorer scorer, ScorerL
                 return run.truncateIfStartedBy(maxStartNanos);
             }
 
-            /** Nothing samples these threads, so only its timeout judges a call. */
+            // Nothing samples these threads, so only its timeout judges a call.
             @Override
             public CallState getCallState() {
                 return CallState.WAITING;
