@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimitTest {
     private static final int MAX_CONCURRENCY = 64;
-    private static final IntUnaryOperator POOL_OF_FOUR = concurrency -> 30 * Math.ceilDiv(concurrency, 4);
 
     private final ConcurrencyLimit limit = new ConcurrencyLimit(MAX_CONCURRENCY);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -18,7 +17,7 @@ class ConcurrencyLimitTest {
     @Test
     void staysNearThePoolAndEndsWhenThePoolIsGone() {
         for (int round = 0; round < 30; round++) {
-            runCalls(100, POOL_OF_FOUR);
+            runCalls(100, concurrency -> 30 * Math.ceilDiv(concurrency, 4));
             assertThat(limit.getLimit()).isBetween(4, 24);
         }
 
