@@ -272,6 +272,9 @@ public final class QueryEngine implements Component {
             var key = new ClientRequest.Key(sender, message.getCancelRequestId());
             queries.cancelQuery(key, delayNanos);
             parts.releasePart(key);
+            if (message.getIsSweepShed() && sender.getTokenHash() == null) {
+                sweeps.getScheduler().getAdmission().recordRemoteShed();
+            }
         } else if (sender.getTokenHash() != null || !(envelope.hasExecution() || envelope.hasClient())) {
             return;
         } else if (message.hasRequest()) {
@@ -379,7 +382,9 @@ public final class QueryEngine implements Component {
         int borrowedCount = model.getJoinPool().getBorrowedCount();
         double rowNanos = model.predictBottleneckRowNanos();
         borrower.review(
-                Math.max(lanes.getFirst().predictBacklogNanos(), lanes.getLast().predictBacklogNanos()), nowNanos);
+                Math.max(lanes.getFirst().predictBacklogNanos(), lanes.getLast().predictBacklogNanos()),
+                (lanes.getFirst().getUsedShare() + lanes.getLast().getUsedShare()) / model.getFairShare(),
+                nowNanos);
         if (model.getJoinPool().getBorrowedCount() != borrowedCount) {
             model.refresh();
             lanes.forEach(lane -> lane.scaleCapacity(rowNanos / model.predictBottleneckRowNanos()));

@@ -80,6 +80,11 @@ final class ActiveTask {
         return payloads.size() - output.getJoinedRowCount();
     }
 
+    /** Returns the CPU time that the join of the remaining rows usually takes. */
+    long getUnjoinedWorkNanos() {
+        return getUnjoinedRowCount() * request.getRowJoinWorkNanos();
+    }
+
     /** Returns whether the join has ended, has a full output, or has reached the time limit with too much left to just finish it. */
     boolean isJoinOver() {
         return getUnjoinedRowCount() == 0

@@ -31,6 +31,9 @@ final class JoinExecutor {
     /** A large row cannot be preempted, so it takes neither the event loop nor a slice's thread. Null in that executor. */
     private final @Nullable JoinExecutor largeRowExecutor;
 
+    /** The CPU time that the unjoined rows in {@link #queue} usually take. */
+    private long queuedWorkNanos;
+
     private int runningSliceCount;
     private int screenSliceCount;
     private boolean startScheduled;
@@ -71,15 +74,31 @@ final class JoinExecutor {
     }
 
     void submit(ActiveTask task) {
-        queue.add(task);
+        addToQueue(task);
         scheduleStart();
+    }
+
+    /** Predicts the wall time of the queued joins. The tasks whose slices are running do not count. */
+    long predictBacklogNanos() {
+        return (long) (queuedWorkNanos / estimator.getJoinSpeed(loop.nanoTime()) / processor.getParallelism());
+    }
+
+    private void addToQueue(ActiveTask task) {
+        queue.add(task);
+        queuedWorkNanos += task.getUnjoinedWorkNanos();
+    }
+
+    private void removeFromQueue(ActiveTask task) {
+        if (queue.remove(task)) {
+            queuedWorkNanos -= task.getUnjoinedWorkNanos();
+        }
     }
 
     void remove(ActiveTask task) {
         if (largeRowExecutor != null) {
             largeRowExecutor.remove(task);
         }
-        queue.remove(task);
+        removeFromQueue(task);
     }
 
     /** Starts slices after the input that has already arrived, which can hold cancellations and more urgent tasks. */
@@ -117,7 +136,7 @@ final class JoinExecutor {
             }
             processor.run(
                     slice,
-                    Math.min(MAX_SLICE_CPU_NANOS, task.getUnjoinedRowCount() * task.request.getRowJoinWorkNanos()),
+                    Math.min(MAX_SLICE_CPU_NANOS, task.getUnjoinedWorkNanos()),
                     () -> finishSlice(task, slice, runnableSinceNanos));
         }
     }
@@ -132,7 +151,7 @@ final class JoinExecutor {
                     .findFirst()
                     .orElse(task);
         }
-        queue.remove(task);
+        removeFromQueue(task);
         return task;
     }
 
@@ -146,7 +165,7 @@ final class JoinExecutor {
             scheduleStart();
         } else if (isActive.test(task) && !task.isJoinOver()) {
             // The loop has just polled for input, and has nothing to flush.
-            queue.add(task);
+            addToQueue(task);
             startSlices(nowNanos);
         } else {
             onEnded.accept(task);

@@ -103,6 +103,7 @@ public final class Worker implements Component {
         WorkerLoad.Builder load = estimator
                 .describeLoad(loop.nanoTime())
                 .setDraining(draining)
+                .setJoinBacklogNanos(joinExecutor.predictBacklogNanos())
                 .addAllScorers(scorerExecutor.describeStatistics(loop.nanoTime()))
                 .setCannotScore(!scorerExecutor.canScore());
         if (ruleVersions != null) {

@@ -45,6 +45,31 @@ class HomeCoordinatorTest {
         assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 
+    @Test
+    void shardsThatShareTheirWorkersRefuseSweepsInsteadOfTimingOut() {
+        // Screens take half of the join capacity, and sweeps would take three times the rest.
+        Report report = simulate(
+                Map.of(),
+                /* reuseCacheMib= */ 0,
+                Map.of(
+                        "cluster.coordinators",
+                        "6",
+                        "cluster.rule",
+                        "24",
+                        "duration_s",
+                        "3",
+                        "cost.join_us",
+                        "2400",
+                        "scans.rate_per_s",
+                        "2500",
+                        "report_windows",
+                        "[]"));
+
+        Report.ClassSummary sweeps = report.classes().get("sweep");
+        assertThat(sweeps.timedOut()).isLessThan(sweeps.refused() / 20);
+        assertThat(sweeps.missRate()).isLessThan(0.8);
+    }
+
     /** At a factor of 6 the coordinators are only just full. */
     @ParameterizedTest
     @CsvSource({"6, 0", "7, 20"})

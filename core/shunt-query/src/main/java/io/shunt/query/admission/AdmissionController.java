@@ -33,6 +33,9 @@ public final class AdmissionController {
     /** Refusing the newcomer also saves its reads and scores. */
     private static final double NEWCOMER_SAVING_RATIO = 2;
 
+    /** Above this share of shed queries, an overload is lasting, and the lane gets no more of the workers than it does now. */
+    private static final double LASTING_OVERLOAD_SHED_SHARE = 0.2;
+
     private final Lane lane;
     private final SchedulerConfig config;
     private final CostModel model;
@@ -49,6 +52,8 @@ public final class AdmissionController {
     // These two fade more slowly than a queue drains, or refusals would cause further ones until it is empty.
     private double recentQueryCount;
     private double recentShedCount;
+    /** The sweeps that other shards have shed. Each shard by itself would see only a fraction of an overload. */
+    private double recentRemoteShedCount;
 
     /** The unfinished rows at the last review, and those that have arrived since. */
     private double backlogRowCount;
@@ -147,7 +152,7 @@ public final class AdmissionController {
     }
 
     private double getShedShare() {
-        return Math.min(1, recentShedCount / (recentQueryCount + 1));
+        return Math.min(1, (recentShedCount + recentRemoteShedCount) / (recentQueryCount + 1));
     }
 
     /** Returns the share of a deadline that a newcomer may fill. In lasting overload the queue need only keep the stages busy. */
@@ -164,6 +169,11 @@ public final class AdmissionController {
         queries.remove(query);
     }
 
+    /** Notes that a part of this lane was cancelled because another shard has shed its sweep. */
+    public void recordRemoteShed() {
+        recentRemoteShedCount++;
+    }
+
     public void recordFinishedRow() {
         finishedRowCount++;
     }
@@ -173,7 +183,9 @@ public final class AdmissionController {
         double retainedShare = Math.exp((sampledAtNanos - nowNanos) / (4.0 * config.memoryNanos));
         recentQueryCount *= retainedShare;
         // An overload is over once its backlog has gone.
-        recentShedCount *= hasBacklog ? retainedShare : retainedShare * retainedShare;
+        double retainedShedShare = hasBacklog ? retainedShare : retainedShare * retainedShare;
+        recentShedCount *= retainedShedShare;
+        recentRemoteShedCount *= retainedShedShare;
         snapshot = null;
         sampleThroughput(nowNanos);
         peakShare = Math.max(measuredShare, peakShare * retainedShare);
@@ -203,9 +215,12 @@ public final class AdmissionController {
         sampledAtNanos = nowNanos;
     }
 
-    /** Returns the share that a new backlog can expect: what other lanes and coordinators leave, and at least the fair one. */
+    /** Returns the share that a new backlog can expect: what other lanes and coordinators leave, and at least its window unless they have backlogs too. */
     private double predictAvailableShare() {
-        return Math.clamp(1 - model.getJoinPool().getUtilization() + usedShare, model.getWorkerShare(), 1);
+        double minShare = lane == Lane.SWEEP && getShedShare() > LASTING_OVERLOAD_SHED_SHARE
+                ? getMinShare()
+                : model.getWorkerShare();
+        return Math.clamp(1 - model.getJoinPool().getUtilization() + usedShare, minShare, 1);
     }
 
     /** The algorithm of Moore and Hodgson: whenever a query would be late, drop the largest that is due no later. */
@@ -272,10 +287,21 @@ public final class AdmissionController {
     /** Notes that borrowing has multiplied the pool's capacity by {@code factor}. */
     public void scaleCapacity(double factor) {
         meanRowNanos /= factor;
+        usedShare /= factor;
+    }
+
+    /** Returns the share of the join workers' capacity that this lane has used lately. */
+    public double getUsedShare() {
+        return usedShare;
+    }
+
+    /** All the shards of a worker divide what it reserves for sweeps. */
+    private double getMinShare() {
+        return Math.min(1, config.minLaneShare) * (lane == Lane.SWEEP ? model.getFairShare() : 1);
     }
 
     private double getShare() {
-        return Math.max(config.minLaneShare, measuredShare);
+        return Math.max(getMinShare(), measuredShare);
     }
 
     private double getRowNanos() {

@@ -29,15 +29,24 @@ public final class ShardLayout {
         this.shardsPerWorker = shardsPerWorker;
     }
 
-    /** Returns the share of its workers that a shard gets when all shards are equally busy. */
+    /** Returns the share of a worker's window that a shard may fill. */
     public double getWorkerShare() {
         return 1.0 / Math.min(shardCount, shardsPerWorker);
     }
 
+    /** Returns the share of its workers that a shard gets when all shards are equally busy, in a fleet of {@code workerCount}. */
+    public double getFairShare(int workerCount) {
+        return 1.0 / Math.min(shardCount, countLinks(workerCount));
+    }
+
+    /** Returns how many shards each worker serves, unless there are fewer. */
+    private int countLinks(int workerCount) {
+        return Math.max(shardsPerWorker, Math.ceilDiv(minWorkerCount * shardCount, Math.max(1, workerCount)));
+    }
+
     /** Returns those of {@code workers} that serve the shard. Each shard gets an even share of every zone and rack. */
     public List<Member> selectWorkers(List<Member> workers) {
-        int linkCount =
-                Math.max(shardsPerWorker, Math.ceilDiv(minWorkerCount * shardCount, Math.max(1, workers.size())));
+        int linkCount = countLinks(workers.size());
         if (linkCount >= shardCount) {
             return workers;
         }

@@ -36,6 +36,7 @@ public final class CostModel implements ScorerCosts {
     private final NodePool joinPool = new NodePool();
 
     private double workerShare = 1;
+    private double fairShare = 1;
     private double rowBytes = 200;
     // The scorers of the query that was planned last.
     private ScorerSet alwaysScorers = ScorerSet.NONE;
@@ -45,7 +46,16 @@ public final class CostModel implements ScorerCosts {
         this.config = config;
     }
 
-    /** Sets the share of its workers that this coordinator gets when all that use them are equally busy. */
+    /** Sets the share of its join workers that this coordinator gets when all that use them are equally busy. */
+    public void setFairShare(double share) {
+        fairShare = share;
+    }
+
+    public double getFairShare() {
+        return fairShare;
+    }
+
+    /** Sets the share of a worker's window that this coordinator may fill. It is at least the fair share. */
     public void setWorkerShare(double share) {
         workerShare = share;
     }

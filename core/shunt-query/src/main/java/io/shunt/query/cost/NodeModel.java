@@ -32,6 +32,8 @@ public final class NodeModel {
     private long knownRuleVersion;
 
     private long reportedAtNanos;
+    /** When the joins of the last report, and those that this coordinator has sent since, are predicted to end. */
+    private long joinsEndNanos;
 
     private double roundTripNanos = MILLISECONDS.toNanos(1);
     private final AvoidedScorers faultyScorers = new AvoidedScorers(FAULT_MEMORY_NANOS);
@@ -79,6 +81,7 @@ public final class NodeModel {
         suspect = false;
         load = newLoad;
         reportedAtNanos = nowNanos;
+        joinsEndNanos = nowNanos + newLoad.getJoinBacklogNanos();
         knownRuleVersion = newestRuleVersion;
         updateFailure(nowNanos);
     }
@@ -182,6 +185,16 @@ public final class NodeModel {
 
     public void removeTask(RunningTask task) {
         tasks.remove(task);
+    }
+
+    /** Notes that this coordinator has sent a join that runs for {@code runNanos}. */
+    public void extendJoinBacklog(double runNanos, long nowNanos) {
+        joinsEndNanos = Math.max(joinsEndNanos, nowNanos) + (long) (runNanos / load.getParallelism());
+    }
+
+    /** Predicts the wall time of the joins that the node holds. Those that other coordinators have sent since its report are unknown. */
+    public long predictJoinBacklogNanos(long nowNanos) {
+        return Math.max(0, joinsEndNanos - nowNanos);
     }
 
     public int getTaskCount() {

@@ -54,10 +54,10 @@ public final class NodePool {
         }
     }
 
-    /** Removes the last borrowed worker, if there is one. */
+    /** Moves the last borrowed worker, if there is one, to the front of the other workers. */
     public void returnNode() {
         if (borrowedCount > 0) {
-            otherNodes.add(shardNodes.removeLast());
+            otherNodes.addFirst(shardNodes.removeLast());
             borrowedCount--;
         }
     }

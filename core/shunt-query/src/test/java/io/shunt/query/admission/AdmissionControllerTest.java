@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** The four workers join 10 rows in a millisecond. */
 class AdmissionControllerTest {
-    private final AdmissionController admission = new AdmissionController(Lane.SWEEP, CONFIG, createCostModel());
+    private final CostModel model = createCostModel();
+    private final AdmissionController admission = new AdmissionController(Lane.SWEEP, CONFIG, model);
     private final List<Query> admittedQueries = new ArrayList<>();
     private final List<Query> shedQueries = new ArrayList<>();
     private long nowNanos;
@@ -225,6 +227,23 @@ class AdmissionControllerTest {
         admittedQueries.subList(0, 10).forEach(admission::remove);
 
         assertThat(admitQueries(1, 100, 400)).isZero();
+    }
+
+    @Test
+    void keepsAShorterQueueWhileOtherShardsShedMostSweeps() {
+        int admittedCount = admitQueries(25, 100, 400);
+        IntStream.range(0, 20).forEach(_ -> admission.recordRemoteShed());
+
+        assertThat(admittedCount).isEqualTo(25);
+        assertThat(admitQueries(1, 100, 400)).isZero();
+    }
+
+    @Test
+    void measuresAShareBelowWhatAWorkerReservesForAllItsShards() {
+        model.setFairShare(1.0 / 8);
+        sampleThroughput(1, true, 3_000 * MILLISECOND);
+
+        assertThat(admission.predictDrainNanos(100) / MILLISECOND).isBetween(99.0, 101.0);
     }
 
     @Test

@@ -9,6 +9,22 @@ import org.junit.jupiter.api.Test;
 
 class NodeModelTest {
     @Test
+    void predictsTheJoinBacklogFromTheLastReportAndLaterTasks() {
+        NodeModel node = new NodeModel(Member.getDefaultInstance());
+        node.recordLoad(
+                WorkerLoad.newBuilder()
+                        .setParallelism(2)
+                        .setJoinBacklogNanos(30)
+                        .build(),
+                0,
+                100);
+        node.extendJoinBacklog(20, 110);
+
+        assertThat(node.predictJoinBacklogNanos(115)).isEqualTo(25);
+        assertThat(node.predictJoinBacklogNanos(200)).isZero();
+    }
+
+    @Test
     void findsHeldVersionsBelowTheMask() {
         NodeModel node = new NodeModel(Member.getDefaultInstance());
         node.recordLoad(

@@ -116,6 +116,9 @@ public final class BatchTask extends WorkerTask {
             }
         }
         tracker.getHealth().recordRuleVersion(snapshot.ruleVersion());
+        if (getFragment().hasJoin()) {
+            getNode().extendJoinBacklog(runNanos, sentNanos);
+        }
         sendTask(task, dueNanos, deadlineNanos, runNanos);
     }
 

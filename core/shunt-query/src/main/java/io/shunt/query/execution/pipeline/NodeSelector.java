@@ -93,9 +93,10 @@ public final class NodeSelector {
                     && !head.isPausedOn(node, nowNanos)) {
                 // If every screen preferred the few fastest nodes, the sweeps' batches would starve there.
                 double rankedNanos = Math.max(runNanos, pool.predictMedianRunNanos(work));
-                // The utilization stands for the batches of other coordinators.
+                // The utilization stands for the batches that other coordinators have sent since the report.
                 double finishNanos = node.getRoundTripNanos()
                         + rankedNanos * (node.getTaskCount() + node.getLoad().getUtilization()) / parallelism
+                        + node.predictJoinBacklogNanos(nowNanos)
                         + rankedNanos;
                 // A slow node is also erratic.
                 double rank = ranking.computeRank(

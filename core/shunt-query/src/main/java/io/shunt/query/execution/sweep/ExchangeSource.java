@@ -248,6 +248,11 @@ final class ExchangeSource {
         return winner == null && tasks.getLast().lacksRuleVersion;
     }
 
+    boolean isSweepShed() {
+        Failure failure = sweep.getFailure();
+        return failure != null && failure.getCode().equals(ErrorCode.OVERLOADED.name());
+    }
+
     boolean isObsolete() {
         return winner != null || released || sweep.isEnded();
     }

@@ -143,7 +143,9 @@ public final class PartTask extends RemoteTask {
                 .send(
                         getNode(),
                         Envelope.newBuilder()
-                                .setClient(ClientMessage.newBuilder().setCancelRequestId(id)));
+                                .setClient(ClientMessage.newBuilder()
+                                        .setCancelRequestId(id)
+                                        .setIsSweepShed(source.isSweepShed())));
     }
 
     @Override

@@ -102,6 +102,7 @@ public final class HealthMonitor {
         List<Member> joinWorkers = Stream.of(NodeRole.RULE, NodeRole.MIXED)
                 .flatMap(role -> topology.getMembers(role).stream())
                 .toList();
+        model.setFairShare(layout.getFairShare(joinWorkers.size()));
         setPoolNodes(model.getIntakePool(), intakeWorkers, layout);
         // Connecting now keeps the handshakes off the path of the first queries and of the first failover.
         setPoolNodes(model.getJoinPool(), joinWorkers, layout).forEach(this::connect);

@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds workers of other shards to the join pool while the shard's own leave a backlog. It probes a worker first, and takes
- * only one with idle time: in a full fleet, more workers would only move the queue from the coordinators to them.
+ * Adds workers of other shards to the join pool, after probing them. For a backlog it takes only those with idle time: in
+ * a full fleet, more workers would only move the queue from the coordinators to them. A <i>hot</i> shard, which causes more
+ * than its fair share of its workers' load, takes any worker until it no longer does.
  */
 public final class WorkerBorrower {
     private static final double MAX_LENDER_UTILIZATION = 0.8;
@@ -19,6 +20,12 @@ public final class WorkerBorrower {
     private static final int BACKLOG_BATCH_COUNT = 3;
 
     private static final int MAX_PROBE_COUNT = 8;
+
+    /** A shard is hot above this multiple of its fair share, and returns workers only below its fair share. */
+    private static final double HOT_SHARE_RATIO = 1.2;
+    // Workers that are less busy absorb a burst, whichever shard causes it. The gap prevents oscillation.
+    private static final double MIN_HOT_UTILIZATION = 0.4;
+    private static final double MAX_RETURN_UTILIZATION = 0.3;
 
     private final SchedulerConfig config;
     private final NodePool pool;
@@ -36,10 +43,18 @@ public final class WorkerBorrower {
         this.health = health;
     }
 
-    /** {@code backlogNanos} is the time that the pool needs for the queued rows. */
-    public void review(double backlogNanos, long nowNanos) {
+    /**
+     * Borrows or returns workers.
+     *
+     * @param backlogNanos the time that the pool needs for the queued rows
+     * @param demand the utilization that the pool would have if every shard used as much of it as this one
+     */
+    public void review(double backlogNanos, double demand, long nowNanos) {
+        double utilization = pool.getUtilization();
+        boolean isHot = utilization > MIN_HOT_UTILIZATION && demand > HOT_SHARE_RATIO * utilization;
         boolean hasBacklog = backlogNanos > BACKLOG_BATCH_COUNT * config.maxBatchNanos;
-        int borrowedCount = borrowCandidates(hasBacklog, nowNanos);
+        int borrowedCount =
+                borrowCandidates(isHot ? Double.POSITIVE_INFINITY : hasBacklog ? MAX_LENDER_UTILIZATION : 0, nowNanos);
         if (hasBacklog) {
             boolean isNewBacklog = nowNanos >= neededUntilNanos;
             neededUntilNanos = nowNanos + 4 * config.memoryNanos;
@@ -54,14 +69,21 @@ public final class WorkerBorrower {
             if ((isNewBacklog || borrowedCount > 0) && !probedAtNanosByCandidate.isEmpty()) {
                 growingUntilNanos = nowNanos + 2 * config.maxBatchNanos;
             }
-        } else if (nowNanos >= neededUntilNanos) {
+        } else if (isHot) {
+            if (nowNanos >= nextProbeNanos) {
+                nextProbeNanos = nowNanos + 2 * config.maxBatchNanos;
+                probeCandidates(2, nowNanos);
+            }
+        } else if (nowNanos >= neededUntilNanos && (utilization < MAX_RETURN_UTILIZATION || demand < utilization)) {
             pool.returnNode();
+            // The workers that were returned last are probed first, because their connections are open.
+            nextIndex = 0;
         }
         pool.setGrowing(nowNanos < growingUntilNanos);
     }
 
     /** Returns how many of the candidates that have answered were borrowed. */
-    private int borrowCandidates(boolean hasBacklog, long nowNanos) {
+    private int borrowCandidates(double maxLenderUtilization, long nowNanos) {
         int borrowedCount = 0;
         for (Iterator<Map.Entry<NodeModel, Long>> entries =
                         probedAtNanosByCandidate.entrySet().iterator();
@@ -72,10 +94,7 @@ public final class WorkerBorrower {
             if (hasAnswered || nowNanos - entry.getValue() > config.memoryNanos) {
                 entries.remove();
             }
-            if (hasAnswered
-                    && hasBacklog
-                    && node.isUsable()
-                    && node.getLoad().getUtilization() < MAX_LENDER_UTILIZATION) {
+            if (hasAnswered && node.isUsable() && node.getLoad().getUtilization() < maxLenderUtilization) {
                 pool.borrowNode(node);
                 borrowedCount++;
             }
@@ -86,8 +105,8 @@ public final class WorkerBorrower {
     private void probeCandidates(int count, long nowNanos) {
         List<NodeModel> nodes = pool.getOtherNodes();
         for (int index = 0; index < Math.min(count, nodes.size()); index++) {
-            nextIndex = (nextIndex + 1) % nodes.size();
-            NodeModel node = nodes.get(nextIndex);
+            nextIndex %= nodes.size();
+            NodeModel node = nodes.get(nextIndex++);
             if (probedAtNanosByCandidate.putIfAbsent(node, nowNanos) == null) {
                 health.probe(node, nowNanos);
             }
