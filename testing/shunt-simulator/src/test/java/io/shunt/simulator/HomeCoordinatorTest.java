@@ -113,6 +113,19 @@ class HomeCoordinatorTest {
         assertThat(slow.get("sweep").latencyMs().max()).isLessThan(100);
     }
 
+    @Test
+    void queriesStayOffACoordinatorThatKeepsStallingBriefly() {
+        Report report = simulate(
+                Map.of(),
+                /* reuseCacheMib= */ 16,
+                Map.of("duration_s", "8", "cluster.coordinators", "5", "report_windows", """
+                [{"name": "stalls", "at_s": 2, "for_s": 6}]""", "faults", """
+                [{"kind": "pause", "target": {"role": "coordinator", "rack": 2}, "at_s": 0, "for_s": 0.04,
+                  "repeat": {"count": 100, "every_s": 0.08}}]"""));
+
+        assertThat(report.windows().get("stalls").classes().get("sweep").latencyMs().p99()).isLessThan(40);
+    }
+
     private static Report simulate(Map<String, String> tuning, double reuseCacheMib, Map<String, String> overrides) {
         var scenario = new Scenario(
                 WorkloadParser.parse(WORKLOAD, overrides),

@@ -21,7 +21,9 @@ public final class LoadMeter {
 
     private final EventLoop loop;
     private final SchedulerConfig config;
+    private final BooleanSupplier hasCalmPeers;
     private final CpuProbe cpuProbe;
+    private final StallMonitor stallMonitor;
     private final double memoryNanos;
     private long tickCpuNanos;
     private long stallEndNanos;
@@ -38,7 +40,9 @@ public final class LoadMeter {
         this.config = config;
         memoryNanos = config.memoryNanos / 2.0;
         this.loop = loop;
+        this.hasCalmPeers = hasCalmPeers;
         cpuProbe = new CpuProbe(loop, hasCalmPeers);
+        stallMonitor = new StallMonitor(loop);
     }
 
     /**
@@ -48,6 +52,7 @@ public final class LoadMeter {
     public void recordTick(long lateNanos) {
         long cpuNanos = loop.getCpuNanos();
         long stallNanos = lateNanos - Math.max(2 * config.tickNanos, cpuNanos - tickCpuNanos);
+        stallMonitor.recordDelay(lateNanos - (cpuNanos - tickCpuNanos));
         tickCpuNanos = cpuNanos;
         cpuProbe.recordCpuTime(cpuNanos, loop.nanoTime());
         if (stallNanos > 0) {
@@ -89,7 +94,7 @@ public final class LoadMeter {
             double retainedShare = memoryNanos / (memoryNanos + elapsedNanos);
             busyShare = retainedShare * (busyShare + (loop.getBusyNanos() - sampledBusyNanos) / memoryNanos);
             stallShare *= retainedShare;
-            ownLoad = cpuProbe.isStarved()
+            ownLoad = cpuProbe.isStarved() || (stallMonitor.isStalling() && hasCalmPeers.getAsBoolean())
                     ? MAX_LOAD
                     : Math.min(MAX_LOAD, Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE));
             peakLoad = Math.max(ownLoad, peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS));
