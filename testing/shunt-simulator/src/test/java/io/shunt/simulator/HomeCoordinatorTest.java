@@ -123,7 +123,13 @@ class HomeCoordinatorTest {
                 [{"kind": "pause", "target": {"role": "coordinator", "rack": 2}, "at_s": 0, "for_s": 0.04,
                   "repeat": {"count": 100, "every_s": 0.08}}]"""));
 
-        assertThat(report.windows().get("stalls").classes().get("sweep").latencyMs().p99()).isLessThan(40);
+        assertThat(report.windows()
+                        .get("stalls")
+                        .classes()
+                        .get("sweep")
+                        .latencyMs()
+                        .p99())
+                .isLessThan(40);
     }
 
     private static Report simulate(Map<String, String> tuning, double reuseCacheMib, Map<String, String> overrides) {

@@ -38,9 +38,12 @@ public final class OverloadController {
     /** The backlog of a pause ends before the level has risen from here to 0. */
     private static final double MIN_LEVEL = -3 * SWEEP_STEP;
 
+    /** The running sweeps end while the level rises from 1 to here. Until then, the delay says nothing about the screens alone. */
+    private static final double SCREEN_LEVEL = 1 + 4 * SCREEN_STEP;
+
     private final EventLoop loop;
 
-    /** From 0 to 1 it is the share of sweeps that are refused. What exceeds 1 is the share of screens. */
+    /** From 0 to 1 it is the share of sweeps that are refused. What exceeds {@link #SCREEN_LEVEL} is the share of screens. */
     private double level = MIN_LEVEL;
 
     private long windowStartNanos;
@@ -76,7 +79,8 @@ public final class OverloadController {
 
     private void adjustLevel() {
         if (level > 1 || (level == 1 && delayNanos > SCREEN_DELAY_NANOS)) {
-            level = Math.clamp(level + SCREEN_STEP * Math.min(1, delayNanos / SCREEN_DELAY_NANOS - 1), 1, 2);
+            level = Math.clamp(
+                    level + SCREEN_STEP * Math.min(1, delayNanos / SCREEN_DELAY_NANOS - 1), 1, SCREEN_LEVEL + 1);
         } else {
             level = Math.clamp(
                     level + SWEEP_STEP * Math.min(level < 0 ? 1 : 3, delayNanos / SWEEP_DELAY_NANOS - 1), MIN_LEVEL, 1);
@@ -96,7 +100,7 @@ public final class OverloadController {
         // One refused part ends its sweep, so all coordinators refuse the same sweeps.
         long queryId = request.getSweep().getQueryId();
         double rank = queryId == 0 ? loop.random().nextDouble() : new SplittableRandom(queryId).nextDouble();
-        if (isJobStep || rank < (request.hasSweep() ? level : level - 1)) {
+        if (isJobStep || rank < (request.hasSweep() ? level : level - SCREEN_LEVEL)) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
                     "cause=coordinator: its event loop is full, with delay_ms=" + Math.round(delayNanos / 1e6));
