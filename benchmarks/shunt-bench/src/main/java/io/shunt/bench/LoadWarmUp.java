@@ -3,6 +3,7 @@ package io.shunt.bench;
 import io.shunt.client.ShuntClient;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.server.LogConfigurator;
+import io.shunt.node.server.NodeClasses;
 import io.shunt.node.server.WarmUpCluster;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.workload.Workload;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +40,14 @@ final class LoadWarmUp {
                {"class": "sweep", "type": "sweep", "rate_per_s": 50, "intake_nodes": 4, "window_ms": 50,
                 "lag_ms": 0, "deadline_ms": [300, 500]}]}""";
 
+    /** The first error or hedge would otherwise discard the compiled code of every reply. */
+    private static final List<String> CLASS_PREFIXES = List.of(
+            "io/shunt/api/",
+            "io/shunt/client/",
+            "io/shunt/protocol/",
+            "io/shunt/transport/",
+            "io/shunt/workload/history/");
+
     record Counts(long queryCount, int changeCount) {}
 
     private LoadWarmUp() {}
@@ -47,6 +57,7 @@ final class LoadWarmUp {
      * version, whose first use would discard the compiled code for all replies.
      */
     static Counts run(ClusterConfig config, Duration duration) throws IOException {
+        NodeClasses.initializeClasses(CLASS_PREFIXES);
         Workload workload =
                 WorkloadParser.parse(WORKLOAD_JSON, Map.of("duration_s", Double.toString(duration.toMillis() / 1e3)));
         var changeCount = new AtomicInteger();

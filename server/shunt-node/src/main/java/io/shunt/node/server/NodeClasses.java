@@ -37,11 +37,15 @@ public final class NodeClasses {
         }
     }
 
-    /** Initializes those that are in the jars of the class path. */
     static void initializeClasses() throws IOException {
+        initializeClasses(PREFIXES);
+    }
+
+    /** Initializes the classes in the jars of the class path that start with one of {@code prefixes}. */
+    public static void initializeClasses(List<String> prefixes) throws IOException {
         for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
             if (Files.isRegularFile(Path.of(entry))) {
-                for (String name : listClassNames(Path.of(entry), PREFIXES)) {
+                for (String name : listClassNames(Path.of(entry), prefixes)) {
                     initializeClass(name.replace('/', '.'));
                 }
             }
