@@ -104,6 +104,23 @@ class QuorumWriterTest {
     }
 
     @Test
+    void leavesAnOptionalFlushToThePendingFlushOfScans() {
+        Map<String, Integer> messageCounts = countWriteRequests();
+        List<Failure> outcomes = new ArrayList<>();
+
+        cluster.coordinator.getLoop().execute(() -> {
+            cluster.writer.write(List.of(cluster.createScan(0, cluster.getTime())), SECONDS.toNanos(1), outcomes::add);
+            cluster.writer.flushUnlessScansWait();
+        });
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(messageCounts).isEmpty();
+
+        cluster.coordinator.getLoop().execute(() -> cluster.writer.flush(0));
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(outcomes).hasSize(1).containsOnlyNulls();
+    }
+
+    @Test
     void confirmsAWriteOnlyWhenEveryGroupHasAQuorum() {
         cluster.addStation(4, 0, 1, 2);
         cluster.waitUntilAllReady();

@@ -138,7 +138,7 @@ final class Shipper {
         byteCount += frame.batch().size();
         if (row.byteCount >= TARGET_ROW_BYTES) {
             sendOpenRow(groupId);
-            loop.execute(writer::flushEarly);
+            loop.execute(writer::flushUnlessScansWait);
         }
     }
 

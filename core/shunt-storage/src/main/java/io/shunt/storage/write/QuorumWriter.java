@@ -92,6 +92,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private long pendingBytes;
     private long flushIntervalNanos;
+    private boolean hasUnsentScans;
     private boolean timerScheduled;
     private boolean isPinning;
     private Consumer<ReplicaGroup> flushListener = _ -> {};
@@ -156,13 +157,13 @@ public final class QuorumWriter implements Component, ScanWriter {
         TimeRange range = window.getRange();
         Failure refusal = checkAdmission(scans, range);
         if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
-            startWrite(scans, refusal, timeoutNanos, onOutcome);
+            startScanWrite(scans, refusal, timeoutNanos, onOutcome);
             return;
         }
         List<EncodedScan> retained = scans.stream()
                 .filter(scan -> RetentionWindow.contains(range, Rows.toEpochNanos(scan.scannedAt())))
                 .toList();
-        startWrite(
+        startScanWrite(
                 retained,
                 checkAdmission(retained, range),
                 timeoutNanos,
@@ -171,7 +172,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     @Override
     public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
-        startWrite(scans, checkAdmission(scans, window.getRange()), timeoutNanos, onOutcome);
+        startScanWrite(scans, checkAdmission(scans, window.getRange()), timeoutNanos, onOutcome);
     }
 
     /** Like {@link #write}, for one of the {@link DecisionRows}. Its station must be known, and the caller limits its memory. */
@@ -184,9 +185,25 @@ public final class QuorumWriter implements Component, ScanWriter {
         flush(flushIntervalNanos);
     }
 
+    /** Like {@link #flushEarly}, unless a regular flush is due anyway. Each further one would cost every replica a commit. */
+    public void flushUnlessScansWait() {
+        if (!hasUnsentScans) {
+            flushEarly();
+        }
+    }
+
     /** {@code listener} is called before a group's queued rows are sent, and may add decision rows of that group to them. */
     public void setFlushListener(Consumer<ReplicaGroup> listener) {
         flushListener = listener;
+    }
+
+    private void startScanWrite(
+            List<EncodedScan> scans,
+            @Nullable Failure refusal,
+            long timeoutNanos,
+            Consumer<@Nullable Failure> onOutcome) {
+        hasUnsentScans |= refusal == null && !scans.isEmpty();
+        startWrite(scans, refusal, timeoutNanos, onOutcome);
     }
 
     private void startWrite(
@@ -218,6 +235,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     @Override
     public int flush(long intervalNanos) {
         flushIntervalNanos = intervalNanos;
+        hasUnsentScans = false;
         for (int index = 0, count = unsentBatches.size(); index < count; index++) {
             flushListener.accept(unsentBatches.get(index).route().group);
         }
