@@ -94,6 +94,11 @@ final class BatchPacer {
         return rowsPerNano * durationNanos;
     }
 
+    /** Returns the recent utilization of the event loop. */
+    double getBusyShare() {
+        return busyShare;
+    }
+
     long getIntervalNanos() {
         return intervalNanos;
     }

@@ -20,8 +20,10 @@ public final class Batcher {
     private static final double WRITE_TIMEOUT_SHARE = 1.0 / 6;
 
     private static final double READ_TIMEOUT_SHARE = 1.0 / 12;
-    /** A pin may pass relays, and rows have yet to be scored and joined, so both leave sooner than the write. */
-    private static final double PIN_DELAY_SHARE = 0.6;
+    // A pin may pass relays, and rows have yet to be scored and joined, so both leave sooner than the write.
+    // The pin's share grows with the event loop's utilization, because a round costs several packets.
+    private static final double MIN_PIN_DELAY_SHARE = 0.3;
+    private static final double MAX_PIN_DELAY_SHARE = 0.6;
 
     private static final double ROW_DELAY_SHARE = 0.4;
 
@@ -92,7 +94,8 @@ public final class Batcher {
 
     /** Schedules the next pin round. */
     public void schedulePin(long timeoutNanos, long nowNanos) {
-        pinTimer.addQuery(getIntervalNanos(), (long) (PIN_DELAY_SHARE * getMaxDelayNanos(timeoutNanos)), nowNanos);
+        double share = Math.min(MAX_PIN_DELAY_SHARE, MIN_PIN_DELAY_SHARE + pacer.getBusyShare() / 2);
+        pinTimer.addQuery(getIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
     /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */
