@@ -53,3 +53,15 @@ Simulated variants of `larkspur`, 13 s each and one seed, with six changes that 
 
 Both level off: only the coordinators of a worker's shards probe it, and only the roots of the tree ask the replicas. A change added no pins, and the requests forwarded to the catalog stayed at 87 to 98.
 One cost still grows: every node is a witness, so each further coordinator adds about 3.5 packets to a change.
+
+## Roots that are late together
+
+On [real machines](fleet-peak.md#fourth-runs), a rule change made all coordinators busy at once. Missed screens then waited 130 to 190 ms for a pin, on coordinators whose own queue was under 15 ms, while the replicas used a quarter of a core.
+That leaves the roots, which are the busiest coordinators. A hedge only went to another root, and any late reply reset the count that leads to the replicas.
+
+| Option | Result |
+| --- | --- |
+| No relays up to 64 coordinators | Not built. It doubles the replicas' steady load, and a lost zone leaves three of them |
+| **A late round of the first level also asks the replicas** | Simulated, with 50 coordinators and each root paused for 70 ms of every 100: the median wait fell from 17 to 7 ms, and p99 from 78 to 20 ms |
+
+That level has at most 56 coordinators, each with one such round at a time, so the replicas' load stays bounded in a larger fleet.

@@ -64,6 +64,34 @@ class PinRelayTest {
     }
 
     @Test
+    void firstLevelDoesNotWaitForRootsThatAreAllThrottled() {
+        TestCluster fleet = new TestCluster(5, 0, 50, 1);
+        fleet.network.setDelay(Duration.ofNanos(800_000), Duration.ofNanos(1_200_000));
+        fleet.network.setCosts(new NetworkCosts(60_000, 40_000, 25_000, 16));
+        int rootCount = 8;
+        List<Long> waitNanos = new ArrayList<>();
+
+        for (int millis = 0; millis < 3_000; millis++) {
+            long startNanos = fleet.scheduler.nanoTime();
+            for (int index = 0; index < 50; index++) {
+                String id = "coordinator-" + index;
+                SimulatedEventLoop loop = fleet.getLoop(id);
+                if (index < rootCount && millis >= 500 && (millis + 12 * index) % 100 == 0) {
+                    loop.pause();
+                    fleet.scheduler.schedule(MILLISECONDS.toNanos(70), loop::resume);
+                } else if (index >= rootCount && (millis + index) % 12 == 0) {
+                    var _ = fleet.startPin(id).thenRun(() -> waitNanos.add(loop.nanoTime() - startNanos));
+                }
+            }
+            fleet.scheduler.runFor(Duration.ofMillis(1));
+        }
+
+        Collections.sort(waitNanos);
+        assertThat(waitNanos).hasSizeGreaterThan(10_000);
+        assertThat(Duration.ofNanos(waitNanos.getLast())).isLessThan(Duration.ofMillis(40));
+    }
+
+    @Test
     void returnsToItsParentAfterAPause() {
         cluster.getLoop("coordinator-8").pause();
         pinRepeatedly();

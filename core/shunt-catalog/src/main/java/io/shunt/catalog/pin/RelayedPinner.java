@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pins through a {@link PinRelay} on the level above in the {@link PinTree}. A late round moves to the next relay, and
- * the replicas are asked directly only while all its relays are silent. A root always asks them directly.
+ * on the level below the roots it also asks the replicas. Lower levels do that only while all their relays are silent. A root
+ * always asks the replicas.
  */
 public final class RelayedPinner {
     /** How often a coordinator that has left its parent tries it again, so that the relays' load stays even. */
@@ -39,6 +40,7 @@ public final class RelayedPinner {
     private final Deque<Round> rounds = new ArrayDeque<>();
     private List<Peer> relays = List.of();
     private List<String> placedCoordinatorIds = List.of();
+    private int level;
     private int relayIndex;
     private long sequence;
 
@@ -75,7 +77,8 @@ public final class RelayedPinner {
 
     public void onTopology(Topology topology) {
         PinTree.Placement placement = PinTree.placeCoordinator(topology, context.nodeId(), loop.random());
-        hedgeDelay.setPacingNanos(placement.level() * PinRelay.MIN_ROUND_INTERVAL_NANOS);
+        level = placement.level();
+        hedgeDelay.setPacingNanos(level * PinRelay.MIN_ROUND_INTERVAL_NANOS);
         // A new choice would return to a silent parent, and open further connections, after every change of the
         // topology.
         List<String> coordinatorIds = topology.getMembers(NodeRole.COORDINATOR).stream()
@@ -178,14 +181,8 @@ public final class RelayedPinner {
             return;
         }
         boolean needsDirectRound = silentRelayCount >= relays.size();
-        // One at a time, because during an outage of the catalog every coordinator gets here.
-        if (needsDirectRound && !hasDirectRound) {
-            long lastSequence = sequence;
-            hasDirectRound = true;
-            quorumPinner.startRound(pin -> {
-                hasDirectRound = false;
-                finishRounds(lastSequence, pin);
-            });
+        if (needsDirectRound) {
+            startDirectRound();
         }
         // A relay that has given a partial pin is working, and the others wait for the same topology.
         long dueNanos = Math.max(rounds.getFirst().startNanos, hedgedNanos) + HedgeDelay.MAX_RETRY_DELAY_NANOS;
@@ -198,6 +195,18 @@ public final class RelayedPinner {
         hedgeTimer = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), this::hedgeRounds);
     }
 
+    /** Runs one at a time, because during an outage of the catalog every coordinator gets here. */
+    private void startDirectRound() {
+        if (!hasDirectRound) {
+            long lastSequence = sequence;
+            hasDirectRound = true;
+            quorumPinner.startRound(pin -> {
+                hasDirectRound = false;
+                finishRounds(lastSequence, pin);
+            });
+        }
+    }
+
     private void hedgeRounds() {
         hedgedNanos = loop.nanoTime();
         if (!relays.isEmpty()) {
@@ -205,6 +214,10 @@ public final class RelayedPinner {
             silentRelayCount++;
             relayIndex = (relayIndex + 1) % relays.size();
             sendRequest(relays.get(relayIndex));
+            // A burst makes all roots late together. This level's size bounds the load on the replicas.
+            if (level == 1) {
+                startDirectRound();
+            }
         }
         superviseRounds();
     }
