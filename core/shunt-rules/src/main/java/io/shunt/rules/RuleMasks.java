@@ -39,7 +39,7 @@ final class RuleMasks {
     private final MatchingVersion version;
     private final ScanParser parser = new ScanParser();
 
-    /** The bits of the rules that have a key, in a table whose collisions share a slot. */
+    /** A Bloom filter for each bit: a key sets the bits of its rules in two slots. */
     private final long[] bitsByKeySlot;
 
     private final long[] unconstrainedBitsByKind = new long[Terms.KIND_COUNT];
@@ -121,6 +121,7 @@ final class RuleMasks {
         }
         for (int index = rules.getKeyStart(ordinal); index < rules.getKeyEnd(ordinal); index++) {
             bitsByKeySlot[getKeySlot(rules.getKey(index))] |= bit;
+            bitsByKeySlot[getKeySlot(Terms.mix(rules.getKey(index)))] |= bit;
         }
         Bounds bounds = rules.findBounds(ordinal);
         if (bounds == null) {
@@ -131,6 +132,11 @@ final class RuleMasks {
         maxWeightsG[bitIndex] = Math.max(maxWeightsG[bitIndex], bounds.maxWeightG());
         minValuesCents[bitIndex] = Math.min(minValuesCents[bitIndex], bounds.minValueCents());
         maxValuesCents[bitIndex] = Math.max(maxValuesCents[bitIndex], bounds.maxValueCents());
+    }
+
+    private long findKeyBits(int key) {
+        long bits = bitsByKeySlot[getKeySlot(key)];
+        return bits == 0 ? 0 : bits & bitsByKeySlot[getKeySlot(Terms.mix(key))];
     }
 
     private int getKeySlot(int key) {
@@ -226,14 +232,26 @@ final class RuleMasks {
     /** Most text is ruled out faster than it is looked up. Text that starts with a visible ASCII character is not blank. */
     private long getTextMask(int field, byte[] bytes, int start, int end) {
         int kind = getKind(field);
-        if (start < end
-                && bytes[start] > ' '
-                && (kind == Terms.KEYWORD || filter.getMaxFuzzyLength() == 0)
-                && !PhraseSearch.mayBeTruncated(kind, end - start, filter)
+        if (start == end || bytes[start] <= ' ' || (kind == Terms.PARTY && filter.getMaxFuzzyLength() > 0)) {
+            return lookUpMask(field, bytes, start, end);
+        }
+        if (!PhraseSearch.mayBeTruncated(kind, end - start, filter)
                 && !filter.getTrigrams(kind).mayOccur(bytes, start, end)) {
             return unconstrainedBitsByKind[kind];
         }
-        return lookUpMask(field, bytes, start, end);
+        // With many phrases, all text gets here, and only that which needs a normalization repays a lookup.
+        return isAscii(bytes, start, end)
+                ? computePhraseMask(
+                        kind, ScanFeatures.loadTexts(parser.createSingleField(field, bytes, start, end), NO_SCORES, filter, version))
+                : lookUpMask(field, bytes, start, end);
+    }
+
+    private static boolean isAscii(byte[] bytes, int start, int end) {
+        int allBits = 0;
+        for (int index = start; index < end; index++) {
+            allBits |= bytes[index];
+        }
+        return allBits >= 0;
     }
 
     private long lookUpMask(int field, byte[] bytes, int start, int end) {
@@ -255,16 +273,21 @@ final class RuleMasks {
     private long computeMask(int field, ScanFields scan) {
         ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version);
         int kind = getKind(field);
-        long mask = computeTermMask(kind, features.terms);
+        long mask = computeTermMask(kind, features.terms) | computePhraseMask(kind, features);
+        long missingTerm = Terms.create(Terms.MISSING, field - SCANNER_FIELD_NUMBER);
+        for (int index = 0; index < features.terms.size(); index++) {
+            mask |= features.terms.get(index) == missingTerm ? MISSING_BIT : 0;
+        }
+        return mask;
+    }
+
+    private long computePhraseMask(int kind, ScanFeatures features) {
+        long mask = unconstrainedBitsByKind[kind];
         for (FieldText text : features.texts) {
             mask |= text.findLattice() == null ? 0 : usedBits;
         }
         for (int index = 0; index < features.keys.size(); index++) {
-            mask |= bitsByKeySlot[getKeySlot(features.keys.get(index))];
-        }
-        long missingTerm = Terms.create(Terms.MISSING, field - SCANNER_FIELD_NUMBER);
-        for (int index = 0; index < features.terms.size(); index++) {
-            mask |= features.terms.get(index) == missingTerm ? MISSING_BIT : 0;
+            mask |= findKeyBits(features.keys.get(index));
         }
         return mask;
     }
@@ -273,7 +296,7 @@ final class RuleMasks {
         long mask = unconstrainedBitsByKind[kind];
         for (int index = 0; index < terms.size(); index++) {
             long term = terms.get(index);
-            mask |= Terms.getKind(term) == kind ? bitsByKeySlot[getKeySlot(Terms.computeKey(term))] : 0;
+            mask |= Terms.getKind(term) == kind ? findKeyBits(Terms.computeKey(term)) : 0;
         }
         return mask;
     }

@@ -45,6 +45,13 @@ final class ScanFeatures {
 
     /** Returns the features of {@code scan} for the rules of {@code filter}. They are valid until this thread's next call. */
     static ScanFeatures load(ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version) {
+        ScanFeatures features = loadTexts(scan, scores, filter, version);
+        ScanTerms.extract(scan, filter.getMissingFieldMask(), version, features.terms);
+        return features;
+    }
+
+    /** Like {@link #load}, without {@link #terms}. */
+    static ScanFeatures loadTexts(ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version) {
         ScanFeatures features = INSTANCES.get();
         if (features == null) {
             features = new ScanFeatures(scan, scores);
@@ -57,7 +64,6 @@ final class ScanFeatures {
         features.consignee.reset(version);
         features.description.reset(version);
         features.terms.truncate(0);
-        ScanTerms.extract(scan, filter.getMissingFieldMask(), version, features.terms);
         features.keys.clear();
         if (filter.getMaxPhraseLength() > 0) {
             features.collectPhraseKeys(filter);

@@ -30,6 +30,8 @@ public final class PageFilter {
     /** The newest entry stays even if it is larger. */
     static final long MAX_HEAP_BYTES = Limits.MAX_COMPILED_FILTER_BYTES;
 
+    private final long maxHeapBytes;
+
     /** In order of last use. */
     private final SequencedMap<Key, Entry> entryByKey = new LinkedHashMap<>();
 
@@ -40,6 +42,14 @@ public final class PageFilter {
 
     /** {@code columnFilter} is present for a delta that is not too large. It selects at least the rows that pass {@code predicate}. */
     record Entry(Predicate<ScanFields> predicate, @Nullable ColumnFilter columnFilter, long heapBytes) {}
+
+    public PageFilter() {
+        this(MAX_HEAP_BYTES);
+    }
+
+    PageFilter(long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
+    }
 
     /** Returns {@code page} with only the rows that pass {@code where}. */
     public ScanPage filterPage(ScanPage page, @Nullable ConditionsRecord where) {
@@ -103,7 +113,7 @@ public final class PageFilter {
             heapBytes += key.encoding().size() + entry.heapBytes();
         }
         entryByKey.putLast(key, entry);
-        while (entryByKey.size() > (heapBytes > MAX_HEAP_BYTES ? 1 : MAX_ENTRY_COUNT)) {
+        while (entryByKey.size() > (heapBytes > maxHeapBytes ? 1 : MAX_ENTRY_COUNT)) {
             Map.Entry<Key, Entry> oldest = entryByKey.pollFirstEntry();
             heapBytes -= oldest.getKey().encoding().size() + oldest.getValue().heapBytes();
         }

@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import io.shunt.api.Limits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.protocol.SliceSource;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
 final class SliceCollector implements SliceSource.RowVisitor {
     private final ScanParser parser = new ScanParser();
-    private final PageFilter filterCache = new PageFilter();
+    /** The slices of concurrent jobs alternate, and none may have to compile its delta again. */
+    private final PageFilter filterCache = new PageFilter(Limits.MAX_RUNNING_RECALL_JOBS * 2 * PageFilter.MAX_HEAP_BYTES);
+
     private final RowKeyList keys = new RowKeyList();
     private final RowKeySet listedKeys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();

@@ -16,12 +16,17 @@ public final class DeltaFilterModel {
     /** A byte of the delta costs more than a byte of a row, because every replica compiles it in a small heap. */
     private static final double DELTA_BYTE_COST = 4;
 
+    /** A job's many slices repay that compilation, and a row that travels costs about ten times as much for each byte as the delta. */
+    private static final double JOB_DELTA_BYTE_COST = 0.1;
+
+    private final double deltaByteCost;
     private final int deltaBytes;
     private final boolean fitsReplica;
     private double rowCount;
     private double candidateCount;
 
-    public DeltaFilterModel(int deltaBytes, long compiledBytes) {
+    public DeltaFilterModel(int deltaBytes, long compiledBytes, boolean isForJob) {
+        deltaByteCost = isForJob ? JOB_DELTA_BYTE_COST : DELTA_BYTE_COST;
         fitsReplica = compiledBytes <= Limits.MAX_COMPILED_FILTER_BYTES;
         this.deltaBytes = deltaBytes;
     }
@@ -48,6 +53,6 @@ public final class DeltaFilterModel {
         }
         double sliceRowCount = Math.min(FULL_SLICE_BYTES, SliceSource.MAX_LISTED_BYTES / selectivity) / rowBytes;
         double requestBytes = deltaBytes / sliceRowCount;
-        return new Cost(0, 0, requestBytes, CostModel.CPU_NANOS_PER_BYTE * DELTA_BYTE_COST * requestBytes);
+        return new Cost(0, 0, requestBytes, CostModel.CPU_NANOS_PER_BYTE * deltaByteCost * requestBytes);
     }
 }

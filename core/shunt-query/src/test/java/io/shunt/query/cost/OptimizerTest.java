@@ -183,15 +183,24 @@ class OptimizerTest {
     })
     void filtersAtTheReplicaWhileThatSavesMoreBytesThanTheDeltaTakes(
             int deltaBytes, long compiledBytes, double selectivity, Site expectedSite) {
-        query.filter = new DeltaFilterModel(deltaBytes, compiledBytes);
+        query.filter = new DeltaFilterModel(deltaBytes, compiledBytes, /* isForJob= */ false);
         query.estimates.put(Statistic.FILTER_SELECTIVITY, selectivity);
+
+        assertThat(optimize(null).shape().filterSite()).isEqualTo(expectedSite);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, REPLICA", "1000000000, COORDINATOR"})
+    void jobFiltersAtTheReplicaIfALargeDeltaFitsThere(long compiledBytes, Site expectedSite) {
+        query.filter = new DeltaFilterModel(2_000_000, compiledBytes, /* isForJob= */ true);
+        query.estimates.put(Statistic.FILTER_SELECTIVITY, 0.01);
 
         assertThat(optimize(null).shape().filterSite()).isEqualTo(expectedSite);
     }
 
     @Test
     void movesASmallFilterOnceEveryRowPasses() {
-        query.filter = new DeltaFilterModel(100, 0);
+        query.filter = new DeltaFilterModel(100, 0, /* isForJob= */ false);
         PhysicalPlan atReplica = optimize(null);
 
         query.estimates.put(Statistic.FILTER_SELECTIVITY, 1.0);

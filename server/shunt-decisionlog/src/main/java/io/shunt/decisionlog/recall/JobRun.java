@@ -1,5 +1,6 @@
 package io.shunt.decisionlog.recall;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
@@ -35,10 +36,10 @@ final class JobRun {
     /** The steps are saved at this size, and no further one starts at twice this size. */
     private static final long MAX_UNSAVED_BYTES = 8 << 20;
 
-    /** Between these, the interval is the age of the run. Each checkpoint is a topology epoch. */
     private static final long MIN_CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(1);
+    /** Each checkpoint is a topology epoch, which every member receives, so a larger cluster gets fewer. */
+    private static final long CHECKPOINT_INTERVAL_NANOS_PER_MEMBER = MILLISECONDS.toNanos(100);
 
-    private static final long MAX_CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(10);
     private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long RETRY_NANOS = SECONDS.toNanos(1);
     private static final int MAX_MESSAGE_LENGTH = 500;
@@ -264,8 +265,16 @@ final class JobRun {
         isSaving = false;
         long nowNanos = loop.nanoTime();
         saveDueNanos = nowNanos
-                + Math.clamp(nowNanos - startNanos, MIN_CHECKPOINT_INTERVAL_NANOS, MAX_CHECKPOINT_INTERVAL_NANOS);
+                + computeCheckpointIntervalNanos(
+                        nowNanos - startNanos, topologySource.get().getState().getMembersCount());
         advance();
+    }
+
+    /** The interval is the age of the run, up to a limit, so a lost runner costs at most about half of its work. */
+    static long computeCheckpointIntervalNanos(long ageNanos, int memberCount) {
+        long maxNanos =
+                Math.clamp(memberCount * CHECKPOINT_INTERVAL_NANOS_PER_MEMBER, SECONDS.toNanos(10), SECONDS.toNanos(60));
+        return Math.clamp(ageNanos, MIN_CHECKPOINT_INTERVAL_NANOS, maxNanos);
     }
 
     private void failJob(ErrorCode code, String message) {

@@ -159,7 +159,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
             pass.delta = delta;
             stepEndNanos = computeStepEndNanos(deltas.nanoTime());
             var filter =
-                    new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes());
+                    new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes(), query.hasStep());
             pipeline.getAdaptivePlan().startFilter(filter, deltas.nanoTime());
             ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
             continueReads(deltas.nanoTime());
