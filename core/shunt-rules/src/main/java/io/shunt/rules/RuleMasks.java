@@ -242,7 +242,9 @@ final class RuleMasks {
         // With many phrases, all text gets here, and only that which needs a normalization repays a lookup.
         return isAscii(bytes, start, end)
                 ? computePhraseMask(
-                        kind, ScanFeatures.loadTexts(parser.createSingleField(field, bytes, start, end), NO_SCORES, filter, version))
+                        kind,
+                        ScanFeatures.loadTexts(
+                                parser.createSingleField(field, bytes, start, end), NO_SCORES, filter, version))
                 : lookUpMask(field, bytes, start, end);
     }
 

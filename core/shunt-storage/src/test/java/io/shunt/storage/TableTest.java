@@ -119,14 +119,20 @@ class TableTest {
     void sweepOfAQuietStationReadsOnlyThePartsOfSegmentsAroundItsRows() {
         startCluster(2);
         addScans(5_000, 1);
-        EncodedScan quietScan = EncodedScan.of(Scan.builder("intake-1", "1", cluster.getTime(), "LF").build());
+        EncodedScan quietScan = EncodedScan.of(
+                Scan.builder("intake-1", "1", cluster.getTime(), "LF").build());
         cluster.store(List.of(quietScan));
         addScans(10_000, 1);
         cluster.runFor(Duration.ofMinutes(1));
         TestCluster.Intake intake = cluster.get(0);
         long startBytes = intake.readBytes;
 
-        List<RowKey> keys = cluster.readKeys(0, createRange().toBuilder().clearStations().addStations("intake-1").build());
+        List<RowKey> keys = cluster.readKeys(
+                0,
+                createRange().toBuilder()
+                        .clearStations()
+                        .addStations("intake-1")
+                        .build());
 
         assertThat(keys).containsExactly(quietScan.key());
         assertThat(intake.readBytes - startBytes).isBetween(1L, 128L << 10);

@@ -1,8 +1,8 @@
 package io.shunt.worker;
 
-import io.shunt.api.Limits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.api.Limits;
 import io.shunt.protocol.SliceSource;
 import io.shunt.protocol.codec.RowKeyList;
 import io.shunt.protocol.codec.RowKeySet;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class SliceCollector implements SliceSource.RowVisitor {
     private final ScanParser parser = new ScanParser();
     /** The slices of concurrent jobs alternate, and none may have to compile its delta again. */
-    private final PageFilter filterCache = new PageFilter(Limits.MAX_RUNNING_RECALL_JOBS * 2 * PageFilter.MAX_HEAP_BYTES);
+    private final PageFilter filterCache =
+            new PageFilter(Limits.MAX_RUNNING_RECALL_JOBS * 2 * PageFilter.MAX_HEAP_BYTES);
 
     private final RowKeyList keys = new RowKeyList();
     private final RowKeySet listedKeys = new RowKeySet();

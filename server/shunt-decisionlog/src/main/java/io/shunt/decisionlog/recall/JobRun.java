@@ -272,8 +272,8 @@ final class JobRun {
 
     /** The interval is the age of the run, up to a limit, so a lost runner costs at most about half of its work. */
     static long computeCheckpointIntervalNanos(long ageNanos, int memberCount) {
-        long maxNanos =
-                Math.clamp(memberCount * CHECKPOINT_INTERVAL_NANOS_PER_MEMBER, SECONDS.toNanos(10), SECONDS.toNanos(60));
+        long maxNanos = Math.clamp(
+                memberCount * CHECKPOINT_INTERVAL_NANOS_PER_MEMBER, SECONDS.toNanos(10), SECONDS.toNanos(60));
         return Math.clamp(ageNanos, MIN_CHECKPOINT_INTERVAL_NANOS, maxNanos);
     }
 
