@@ -58,7 +58,8 @@ Seals from three replicas to five and back, with a replica killed or paused at e
 
 The checker took the predecessor of a version to be the next lower number, and reported 56 right recalls as wrong.
 
-Still open: a survey's replies and its seed each carry the whole topology to or from every node, which is quadratic in bytes. A recovery could also [lose a change of a group](../bugs/lost-group-change.md).
+A survey's replies and its seed each carried the whole topology to or from every node, which is quadratic in bytes. Now a reply omits the members and groups unless its topology is newer than the recovery's, and the seed is a delta. With 400 workers no such message has 1 KB.
+A recovery could also [lose a change of a group](../bugs/lost-group-change.md).
 
 ## Measured
 

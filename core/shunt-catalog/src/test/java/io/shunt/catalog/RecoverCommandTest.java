@@ -59,6 +59,26 @@ class RecoverCommandTest {
                 CatalogRequest.newBuilder().setRevokeToken("belt").build());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400})
+    void witnessTrafficOfEachNodeDoesNotGrowWithTheFleet(int workerCount) {
+        TestCluster fleet = new TestCluster(3, workerCount);
+        fleet.upsert("ivory");
+        fleet.scheduler.runFor(Duration.ofSeconds(2));
+        List<Integer> messageBytes = new ArrayList<>();
+        fleet.network.observe((_, _, envelope) -> {
+            WitnessMessage message = envelope.getWitness();
+            if (message.hasSurveyReply() || message.hasSeedRecord() || message.hasSeedDelta()) {
+                messageBytes.add(message.getSerializedSize());
+            }
+        });
+
+        RecoveryResult result = fleet.await(fleet.startRecovery("catalog-0", NEW_GRANT));
+
+        assertThat(result.hasFailure()).as(result.toString()).isFalse();
+        assertThat(messageBytes).hasSizeGreaterThan(2 * workerCount).allMatch(byteCount -> byteCount < 1_000);
+    }
+
     @Test
     void keepsVersionsAndTokensOfALogThatHasNotAppliedThem() {
         cluster.restart("catalog-0");
@@ -231,7 +251,7 @@ class RecoverCommandTest {
     @Test
     void recoveryThatTheWitnessesDoNotRecordHasAnUnknownOutcomeAndCanBeRepeated() {
         Cancellable loss = cluster.network.drop(
-                (_, receiverId, envelope) -> envelope.getWitness().hasSeedRecord() && INTAKE_IDS.contains(receiverId));
+                (_, receiverId, envelope) -> (envelope.getWitness().hasSeedRecord() || envelope.getWitness().hasSeedDelta()) && INTAKE_IDS.contains(receiverId));
 
         assertThat(recoverCatalog().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
         assertThat(cluster.log.generationByNodeId).isEmpty();

@@ -18,7 +18,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A topology with the bytes in which it was received. Deltas are computed on those, so they carry every field of any release. */
-record EncodedTopology(ClusterState state, ByteString bytes, long checksum) {
+public record EncodedTopology(ClusterState state, ByteString bytes, long checksum) {
     static final EncodedTopology EMPTY = encode(ClusterState.getDefaultInstance());
 
     private static final int MAX_SHARED_COUNT = 4;
@@ -26,13 +26,13 @@ record EncodedTopology(ClusterState state, ByteString bytes, long checksum) {
     /** Lets the event loops of a process, or the nodes of a simulation, share one copy of each recent topology. */
     private static final Deque<EncodedTopology> SHARED = new ArrayDeque<>();
 
-    static EncodedTopology encode(ClusterState state) {
+    public static EncodedTopology encode(ClusterState state) {
         ByteString bytes = state.toByteString();
         return new EncodedTopology(state, bytes, computeChecksum(bytes));
     }
 
     /** Returns an encoded {@link TopologyDelta}. Each member, group or other top-level field that {@code base} also has is a reference. */
-    ByteString computeDelta(EncodedTopology base) {
+    public ByteString computeDelta(EncodedTopology base) {
         Map<ByteString, Integer> offsetByField = new HashMap<>();
         int offset = 0;
         for (ByteString field : splitFields(base.bytes)) {
@@ -55,8 +55,7 @@ record EncodedTopology(ClusterState state, ByteString bytes, long checksum) {
     }
 
     /** Returns null unless the result has {@code expectedChecksum}. */
-    @Nullable
-    EncodedTopology applyDelta(ByteString delta, long expectedChecksum) {
+    public @Nullable EncodedTopology applyDelta(ByteString delta, long expectedChecksum) {
         ByteString result = ByteString.EMPTY;
         try {
             for (Part part : TopologyDelta.parseFrom(delta).getPartsList()) {

@@ -1,5 +1,11 @@
 package io.shunt.catalog.recovery;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.HashMap;
+import io.shunt.protocol.wire.SurveyReply;
+import io.shunt.protocol.wire.SeedDelta;
+import io.shunt.catalog.distribution.EncodedTopology;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.GenerationSwitch.LogContent;
@@ -36,6 +42,12 @@ final class WitnessSurvey {
     /** A node that has one address in the cluster file and another in the topology is asked at each for this many retries. */
     private static final int RETRIES_PER_ADDRESS = 10;
 
+    /** The first requests go to this many nodes, so that the others need not send the topology too. */
+    private static final int FIRST_REQUEST_COUNT = 32;
+
+    /** After this many retries the whole seed is sent, because a node may have lost the base of the delta. */
+    private static final int SEED_DELTA_RETRY_COUNT = 10;
+
     private final NodeContext context;
     private final Topology clusterFile;
     private final Runnable onProgress;
@@ -49,12 +61,18 @@ final class WitnessSurvey {
     private final Set<String> grantingIds = new HashSet<>();
 
     private final Set<Long> revokedTokenIds = new HashSet<>();
+    private final Map<String, Long> topologyChecksumById = new HashMap<>();
     private final Set<HistoryHead> heads = new HashSet<>();
     private final NavigableMap<Long, Long> epochByGenerationNumber = new TreeMap<>();
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
     private CatalogGeneration generation = CatalogGeneration.getDefaultInstance();
     private WitnessMessage request =
             WitnessMessage.newBuilder().setSurveyRequest(generation).build();
+    /** Replaces {@link #request} for the nodes whose topology has {@link #seedBaseChecksum}. */
+    private @Nullable WitnessMessage seedDeltaRequest;
+
+    private long seedBaseChecksum;
+    private int seedRetryCount;
     private long maxWallTimeMillis;
     private long lastAnswerNanos;
     private int retryCount;
@@ -179,6 +197,15 @@ final class WitnessSurvey {
     /** The summary no longer changes afterwards. */
     void storeSeed(WitnessRecord seed) {
         startRound(WitnessMessage.newBuilder().setSeedRecord(seed));
+        EncodedTopology base = EncodedTopology.encode(summary.getTopology());
+        EncodedTopology target = EncodedTopology.encode(seed.getTopology());
+        seedBaseChecksum = base.checksum();
+        seedDeltaRequest = WitnessMessage.newBuilder()
+                .setSeedDelta(SeedDelta.newBuilder()
+                        .setHead(seed.getHead())
+                        .setDelta(target.computeDelta(base))
+                        .setChecksum(target.checksum()))
+                .build();
     }
 
     private void startRound(WitnessMessage.Builder nextRequest) {
@@ -196,12 +223,22 @@ final class WitnessSurvey {
             return;
         }
         if (request.hasSurveyRequest() && message.hasSurveyReply()) {
-            maxWallTimeMillis =
-                    Math.max(maxWallTimeMillis, message.getSurveyReply().getWallTimeMillis());
-            addRecord(nodeId, message.getSurveyReply().getRecord());
+            addReply(nodeId, message.getSurveyReply());
         } else if (request.hasSeedRecord() && message.getRecordedGeneration().equals(generation)) {
             grantingIds.add(nodeId);
         }
+    }
+
+    private void addReply(String nodeId, SurveyReply reply) {
+        // Such a reply answers an earlier attempt, which knew more.
+        if (reply.getIsAbridged() && Generations.isNewer(reply.getRecord().getTopology(), summary.getTopology())) {
+            return;
+        }
+        maxWallTimeMillis = Math.max(maxWallTimeMillis, reply.getWallTimeMillis());
+        if (reply.hasTopologyChecksum()) {
+            topologyChecksumById.put(nodeId, reply.getTopologyChecksum());
+        }
+        addRecord(nodeId, reply.getRecord());
     }
 
     private void addRecord(String nodeId, WitnessRecord record) {
@@ -243,17 +280,35 @@ final class WitnessSurvey {
         listWitnesses(summary.getTopology(), clusterFile.getState())
                 .forEach(member -> targetById.merge(
                         member.getId(), member, (recorded, configured) -> prefersFile ? configured : recorded));
-        Envelope envelope = Envelope.newBuilder().setWitness(request).build();
+        WitnessMessage fullRequest = request.hasSurveyRequest() ? addKnownTopology(request) : request;
+        if (seedDeltaRequest != null && seedRetryCount++ == SEED_DELTA_RETRY_COUNT) {
+            seedDeltaRequest = null;
+        }
+        Set<String> receiverIds = targetById.keySet().stream()
+                .filter(id -> !grantingIds.contains(id))
+                .limit(retryCount == 1 ? FIRST_REQUEST_COUNT : Long.MAX_VALUE)
+                .collect(Collectors.toSet());
         targetById.forEach((id, member) -> {
             if (!answeredIds.contains(id)) {
                 memberById.put(id, member);
                 context.network().setAddress(id, member.getAddress());
             }
-            if (!grantingIds.contains(id) && context.network().getPeer(id).isWritable()) {
-                context.network().getPeer(id).send(envelope);
+            if (receiverIds.contains(id) && context.network().getPeer(id).isWritable()) {
+                WitnessMessage message = seedDeltaRequest != null && Objects.equals(topologyChecksumById.get(id), seedBaseChecksum)
+                        ? seedDeltaRequest
+                        : fullRequest;
+                context.network().getPeer(id).send(Envelope.newBuilder().setWitness(message).build());
             }
         });
         onProgress.run();
+    }
+
+    private WitnessMessage addKnownTopology(WitnessMessage surveyRequest) {
+        return surveyRequest.toBuilder()
+                .setKnownTopology(ClusterState.newBuilder()
+                        .setEpoch(summary.getTopology().getEpoch())
+                        .setGeneration(summary.getTopology().getGeneration()))
+                .build();
     }
 
     private static Stream<Member> listWitnesses(ClusterState... topologies) {

@@ -1,5 +1,7 @@
 package io.shunt.catalog.witness;
 
+import io.shunt.protocol.wire.SeedDelta;
+import io.shunt.catalog.distribution.EncodedTopology;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -148,14 +150,30 @@ public final class CatalogWitness implements Component {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
             promiseGeneration(envelope.getWitness().getSurveyRequest());
-            replyWhenDurable(
-                    sender,
-                    WitnessMessage.newBuilder()
-                            .setSurveyReply(SurveyReply.newBuilder()
-                                    .setRecord(record)
-                                    .setWallTimeMillis(loop.wallTimeMillis())));
+            replyWhenDurable(sender, WitnessMessage.newBuilder().setSurveyReply(createSurveyReply(envelope.getWitness())));
         } else if (envelope.getWitness().hasSeedRecord()) {
             recordSeed(sender, envelope.getWitness().getSeedRecord());
+        } else if (envelope.getWitness().hasSeedDelta()) {
+            recordSeedDelta(sender, envelope.getWitness().getSeedDelta());
+        }
+    }
+
+    private SurveyReply createSurveyReply(WitnessMessage request) {
+        SurveyReply.Builder reply = SurveyReply.newBuilder().setRecord(record).setWallTimeMillis(loop.wallTimeMillis());
+        if (record.hasTopology()
+                && request.hasKnownTopology()
+                && !Generations.isNewer(record.getTopology(), request.getKnownTopology())) {
+            reply.setIsAbridged(true).getRecordBuilder().getTopologyBuilder().clearMembers().clearGroups();
+        }
+        return reply.setTopologyChecksum(EncodedTopology.encode(record.getTopology()).checksum()).build();
+    }
+
+    private void recordSeedDelta(Peer replica, SeedDelta seed) {
+        EncodedTopology recorded = EncodedTopology.encode(record.getTopology());
+        EncodedTopology topology =
+                recorded.checksum() == seed.getChecksum() ? recorded : recorded.applyDelta(seed.getDelta(), seed.getChecksum());
+        if (topology != null) {
+            recordSeed(replica, WitnessRecord.newBuilder().setTopology(topology.state()).setHead(seed.getHead()).build());
         }
     }
 
