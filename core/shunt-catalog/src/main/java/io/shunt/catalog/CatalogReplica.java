@@ -274,10 +274,11 @@ public final class CatalogReplica implements Component {
      * recorded and that has no planned change.
      */
     public boolean canPropose() {
-        ClusterState topology = replica.getState().topology();
-        return replica.canPropose()
-                && replica.barrier().hasRecordedEpoch(topology.getEpoch())
-                && topology.getPlannedGroupsCount() == 0;
+        return replica.canChangePlacement();
+    }
+
+    public EpochTurns getTurns() {
+        return requestServer.getTurns();
     }
 
     /** Starts a new generation from this replica's log, or refuses. */

@@ -7,6 +7,7 @@ import io.shunt.catalog.witness.WitnessBarrier;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
 
 /** What the parts of one catalog replica share. */
 public record ReplicaContext(
@@ -40,6 +41,12 @@ public record ReplicaContext(
     /** Returns whether this replica leads, and a majority has had its state since the election. */
     public boolean canPropose() {
         return isLeader() && isCurrent() && divergence.isVerifiedAsLeader();
+    }
+
+    /** Like {@link #canPropose}, with a topology that most witnesses have recorded and that has no planned change. */
+    boolean canChangePlacement() {
+        ClusterState topology = getState().topology();
+        return canPropose() && barrier.hasRecordedEpoch(topology.getEpoch()) && topology.getPlannedGroupsCount() == 0;
     }
 
     public boolean isLeader() {

@@ -90,6 +90,7 @@ final class RequestServer {
 
     private long readCount;
     private boolean isReading;
+    private final EpochTurns turns;
     private boolean isWriting;
 
     private static final class Call {
@@ -139,6 +140,7 @@ final class RequestServer {
         this.activator = activator;
         this.compileExecutor = compileExecutor;
         this.replica = replica;
+        turns = new EpochTurns(replica::canChangePlacement, this::update);
         evaluator = new RequestEvaluator(
                 replica.table(),
                 replica.getLoop(),
@@ -222,6 +224,9 @@ final class RequestServer {
         if (!isWriting && replica.canPropose()) {
             startWrite();
         }
+        if (!isWriting) {
+            turns.startNextTurn();
+        }
         startCompilation();
     }
 
@@ -244,6 +249,9 @@ final class RequestServer {
         if (next != null) {
             writeQueue.remove(next);
             isWriting = true;
+            if (!next.request().getHeader().hasChangeRules()) {
+                turns.recordRequestEpoch();
+            }
             evaluateWrite(next, false);
         }
     }
@@ -251,9 +259,13 @@ final class RequestServer {
     /** A revocation applies at once. The repetition of an applied request only fetches its response. */
     private boolean canChangeTopology(Request request) {
         CatalogState state = replica.getState();
-        return replica.barrier().hasRecordedEpoch(state.topology().getEpoch())
+        return (replica.barrier().hasRecordedEpoch(state.topology().getEpoch()) && !turns.blocksRequests())
                 || request.getHeader().hasRevokeToken()
                 || state.recentChanges().containsRequest(request.getId());
+    }
+
+    EpochTurns getTurns() {
+        return turns;
     }
 
     boolean hasLargeRequest() {

@@ -250,8 +250,9 @@ class RecoverCommandTest {
 
     @Test
     void recoveryThatTheWitnessesDoNotRecordHasAnUnknownOutcomeAndCanBeRepeated() {
-        Cancellable loss = cluster.network.drop(
-                (_, receiverId, envelope) -> (envelope.getWitness().hasSeedRecord() || envelope.getWitness().hasSeedDelta()) && INTAKE_IDS.contains(receiverId));
+        Cancellable loss = cluster.network.drop((_, receiverId, envelope) ->
+                (envelope.getWitness().hasSeedRecord() || envelope.getWitness().hasSeedDelta())
+                        && INTAKE_IDS.contains(receiverId));
 
         assertThat(recoverCatalog().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
         assertThat(cluster.log.generationByNodeId).isEmpty();

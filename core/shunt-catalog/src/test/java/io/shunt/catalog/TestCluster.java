@@ -240,7 +240,8 @@ public final class TestCluster {
                                 onTopology,
                                 replicaHeapBytes));
                 components.add(replicaById.get(nodeId));
-                components.add(new GroupAdoption(context, replicaLog, replicaById.get(nodeId)::canPropose));
+                components.add(new GroupAdoption(
+                        context, replicaLog, replicaById.get(nodeId).getTurns()));
                 components.add(new ScorerAdoption(context.loop(), replicaLog, replicaById.get(nodeId)::canPropose));
             }
             case COORDINATOR -> {

@@ -144,8 +144,8 @@ public final class NodeAssembly implements Component {
                 resources.createExecutor("catalog"),
                 resources.createExecutor("catalog-compile"),
                 this::onTopology);
-        add(new GroupAdoption(context, log, replica::canPropose));
-        add(new PlacementController(context, log, replica::canPropose, resources.createExecutor("placement")));
+        add(new GroupAdoption(context, log, replica.getTurns()));
+        add(new PlacementController(context, log, replica.getTurns(), resources.createExecutor("placement")));
         add(new ProgressWitness(context.loop(), resources.openDisk(), resources.createExecutor("scan-write")));
         add(new ScorerAdoption(context.loop(), log, replica::canPropose));
         drainAction = add(replica)::drain;

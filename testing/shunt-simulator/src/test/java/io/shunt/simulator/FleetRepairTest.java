@@ -14,12 +14,15 @@ import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.SetDraining;
 import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.Fault;
 import io.shunt.workload.Node;
 import io.shunt.workload.WorkloadParser;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -64,6 +67,20 @@ class FleetRepairTest {
         assertThat(countRows()).isEqualTo(ROW_COUNT);
         storeScans(ROW_COUNT, 2 * ROW_COUNT);
         assertThat(countRows()).isEqualTo(2 * ROW_COUNT);
+    }
+
+    @Test
+    void repairsWhileRequestsChangeTheTopologyWithoutPause() {
+        startCluster(1);
+        List<Long> requestEpochs = new ArrayList<>();
+        IntStream.range(0, 3).forEach(index -> toggleDrainingRepeatedly("rule-" + index, true, requestEpochs));
+        cluster.kill(getNode("intake-0"));
+
+        runForSeconds(9);
+
+        assertThat(readTopology().getGroups(0).getReplicasList()).doesNotContain("intake-0");
+        assertThat(readTopology().getGroupsList()).noneMatch(ReplicaGroup::hasChange);
+        assertThat(requestEpochs).hasSizeGreaterThan(50);
     }
 
     @Test
@@ -187,6 +204,16 @@ class FleetRepairTest {
         assertThat(GroupRedundancy.countZoneDependentGroups(new Topology(readTopology())))
                 .isZero();
         assertThat(countRows()).isEqualTo(2 * ROW_COUNT);
+    }
+
+    private void toggleDrainingRepeatedly(String nodeId, boolean isDraining, List<Long> epochs) {
+        CatalogRequest request = CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId(nodeId).setDraining(isDraining))
+                .build();
+        var _ = WireClient.of(client).callCatalog(request, TIMEOUT).thenAccept(response -> {
+            epochs.add(response.getEpoch());
+            toggleDrainingRepeatedly(nodeId, !isDraining, epochs);
+        });
     }
 
     private void startCluster(int zoneCount) {

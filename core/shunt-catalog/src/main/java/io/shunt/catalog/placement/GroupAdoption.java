@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.EpochTurns;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.protocol.GroupChanges;
@@ -19,7 +20,6 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,7 @@ public final class GroupAdoption implements Component {
 
     private final NodeContext context;
     private final ReplicatedLog log;
-    private final BooleanSupplier canPropose;
+    private final EpochTurns turns;
     private final Map<String, GroupReport> reportByNodeId = new HashMap<>();
     private final Map<String, Long> reportNanosByNodeId = new HashMap<>();
     private Topology topology = Positions.EMPTY.topology();
@@ -55,8 +55,8 @@ public final class GroupAdoption implements Component {
     /** When the leader first found a change that it could complete. Null if it has found none. */
     private @Nullable Long completableSinceNanos;
 
-    public GroupAdoption(NodeContext context, ReplicatedLog log, BooleanSupplier canPropose) {
-        this.canPropose = canPropose;
+    public GroupAdoption(NodeContext context, ReplicatedLog log, EpochTurns turns) {
+        this.turns = turns;
         this.context = context;
         this.log = log;
     }
@@ -88,9 +88,39 @@ public final class GroupAdoption implements Component {
     }
 
     private void updateGroups() {
-        if (!canPropose.getAsBoolean() || topology.getEpoch() == 0 || isAppending) {
+        if (context.nodeId().equals(log.getLeaderId())
+                && topology.getEpoch() > 0
+                && !isAppending
+                && planNextTopology() != null) {
+            isAppending = true;
+            turns.addTurn(this::appendNextTopology);
+        }
+    }
+
+    private void appendNextTopology(Runnable onEnded) {
+        ClusterState next = planNextTopology();
+        if (next == null) {
+            isAppending = false;
+            onEnded.run();
             return;
         }
+        if (updateCompletionTimer()) {
+            completableSinceNanos = null;
+        }
+        // The command has no effect if another has taken its epoch. The replicas then report again.
+        log.append(
+                CatalogState.createTopologyCommand(
+                        topology.getState(),
+                        PlannedChanges.deferChanges(topology.getState(), next),
+                        context.loop().wallTimeMillis()),
+                _ -> {
+                    context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false);
+                    onEnded.run();
+                });
+    }
+
+    /** Returns null if nothing is to change. */
+    private @Nullable ClusterState planNextTopology() {
         List<Integer> groupIds = topology.getState().getGroupsList().stream()
                 .filter(group -> !topology.isGroupStarted(group.getId()) && hasReadQuorum(group))
                 .map(ReplicaGroup::getId)
@@ -110,23 +140,13 @@ public final class GroupAdoption implements Component {
         }
         if (groupIds.isEmpty()
                 && next.getGroupsList().equals(topology.getState().getGroupsList())) {
-            return;
+            return null;
         }
         next.addAllStartedGroupIds(groupIds).clearEmptyGroupIds();
         topology.getState().getEmptyGroupIdsList().stream()
                 .filter(groupId -> !groupIds.contains(groupId))
                 .forEach(next::addEmptyGroupIds);
-        isAppending = true;
-        if (areCompletionsDue) {
-            completableSinceNanos = null;
-        }
-        // The command has no effect if another has taken its epoch. The replicas then report again.
-        log.append(
-                CatalogState.createTopologyCommand(
-                        topology.getState(),
-                        PlannedChanges.deferChanges(topology.getState(), next.build()),
-                        context.loop().wallTimeMillis()),
-                _ -> context.loop().schedule(MIN_APPEND_INTERVAL_NANOS, () -> isAppending = false));
+        return next.build();
     }
 
     /** Returns whether all changes can complete, or the first that could has waited long enough for the others. */

@@ -2,6 +2,7 @@ package io.shunt.catalog.placement;
 
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.EpochTurns;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.protocol.GroupRedundancy;
@@ -17,7 +18,7 @@ import io.shunt.protocol.wire.RepairTimers;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +38,15 @@ public final class PlacementController implements Component {
 
     private final NodeContext context;
     private final ReplicatedLog log;
-    private final BooleanSupplier canPropose;
+    private final EpochTurns turns;
     private final BackgroundExecutor background;
     private Topology topology = Positions.EMPTY.topology();
 
     /** Null unless this replica leads. */
     private @Nullable FailureDetector detector;
+
+    /** Null unless this replica leads, and has finished a round. */
+    private @Nullable FleetHealth latestHealth;
 
     private GroupCounts counts = GroupCounts.ZERO;
     private RepairTimers leaderTimers = RepairTimers.getDefaultInstance();
@@ -57,10 +61,10 @@ public final class PlacementController implements Component {
     private record Evaluation(Optional<ClusterState> nextTopology, GroupCounts counts) {}
 
     public PlacementController(
-            NodeContext context, ReplicatedLog log, BooleanSupplier canPropose, BackgroundExecutor background) {
+            NodeContext context, ReplicatedLog log, EpochTurns turns, BackgroundExecutor background) {
         this.context = context;
         this.log = log;
-        this.canPropose = canPropose;
+        this.turns = turns;
         this.background = background;
         context.metrics().registerGauge("under_replicated_groups", () -> counts.underReplicated());
         context.metrics().registerGauge("changing_groups", () -> (double) counts.changing());
@@ -93,6 +97,7 @@ public final class PlacementController implements Component {
         context.loop().schedule(FailureDetector.ROUND_INTERVAL.toNanos(), this::runRound);
         if (!context.nodeId().equals(log.getLeaderId()) || topology.getEpoch() == 0) {
             detector = null;
+            latestHealth = null;
             counts = GroupCounts.ZERO;
             return;
         }
@@ -103,6 +108,7 @@ public final class PlacementController implements Component {
         Topology base = topology;
         FleetHealth health = detector.advanceRound(base);
         if (health != null) {
+            latestHealth = health;
             sendTimers(detector.encodeTimers());
         }
         if (health == null || isUpdating) {
@@ -110,16 +116,46 @@ public final class PlacementController implements Component {
         }
         isUpdating = true;
         rebalanceRoundCount = base.getState().getRebalancing() ? rebalanceRoundCount + 1 : 0;
+        evaluatePlacement(health, next -> {
+            if (next.isEmpty()) {
+                isUpdating = false;
+            } else {
+                turns.addTurn(onEnded -> runTurn(base, health, next, () -> {
+                    isUpdating = false;
+                    onEnded.run();
+                }));
+            }
+        });
+    }
+
+    /** Plans again if the topology or the health has changed since {@code next} was planned. */
+    @SuppressWarnings("ReferenceEquality") // Each round makes a new one.
+    private void runTurn(Topology base, FleetHealth health, Optional<ClusterState> next, Runnable onEnded) {
+        Topology current = topology;
+        if (latestHealth == null) {
+            onEnded.run();
+        } else if (latestHealth == health && base.getEpoch() == current.getEpoch()) {
+            appendTopology(base.getState(), next, onEnded);
+        } else {
+            evaluatePlacement(latestHealth, replanned -> appendTopology(current.getState(), replanned, onEnded));
+        }
+    }
+
+    private void evaluatePlacement(FleetHealth health, Consumer<Optional<ClusterState>> onPlanned) {
+        Topology base = topology;
         boolean mayEndRebalance = rebalanceRoundCount >= MIN_REBALANCE_ROUND_COUNT;
         // The cost grows with the fleet, and this event loop answers pins.
         background.submit(
                 () -> new Evaluation(
                         new PlacementPlanner(base, health).planNextTopology(mayEndRebalance),
                         countGroups(base, health)),
-                evaluation -> applyEvaluation(base.getState(), evaluation),
+                evaluation -> {
+                    counts = evaluation.counts();
+                    onPlanned.accept(evaluation.nextTopology());
+                },
                 exception -> {
-                    isUpdating = false;
                     LOG.error("cannot plan the placement of epoch={}", base.getEpoch(), exception);
+                    onPlanned.accept(Optional.empty());
                 });
     }
 
@@ -142,15 +178,12 @@ public final class PlacementController implements Component {
                 GroupRedundancy.countZoneDependentGroups(topology));
     }
 
-    private void applyEvaluation(ClusterState base, Evaluation evaluation) {
-        counts = evaluation.counts();
-        if (evaluation.nextTopology().isEmpty()
-                || !canPropose.getAsBoolean()
-                || base.getEpoch() != topology.getEpoch()) {
-            isUpdating = false;
+    private void appendTopology(ClusterState base, Optional<ClusterState> planned, Runnable onEnded) {
+        if (planned.isEmpty() || !turns.canAppend() || base.getEpoch() != topology.getEpoch()) {
+            onEnded.run();
             return;
         }
-        ClusterState next = evaluation.nextTopology().get();
+        ClusterState next = planned.get();
         for (int index = 0; index < next.getGroupsCount(); index++) {
             ReplicaGroup group = next.getGroups(index);
             if (group.getEpoch() != base.getGroups(index).getEpoch()) {
@@ -167,6 +200,6 @@ public final class PlacementController implements Component {
                         base,
                         PlannedChanges.deferChanges(base, next),
                         context.loop().wallTimeMillis()),
-                _ -> isUpdating = false);
+                _ -> onEnded.run());
     }
 }

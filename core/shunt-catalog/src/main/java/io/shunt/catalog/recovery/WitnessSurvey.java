@@ -1,15 +1,10 @@
 package io.shunt.catalog.recovery;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.HashMap;
-import io.shunt.protocol.wire.SurveyReply;
-import io.shunt.protocol.wire.SeedDelta;
-import io.shunt.catalog.distribution.EncodedTopology;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.Generations;
+import io.shunt.catalog.distribution.EncodedTopology;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.NodeContext;
@@ -19,16 +14,21 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.SeedDelta;
+import io.shunt.protocol.wire.SurveyReply;
 import io.shunt.protocol.wire.VersionId;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -294,10 +294,13 @@ final class WitnessSurvey {
                 context.network().setAddress(id, member.getAddress());
             }
             if (receiverIds.contains(id) && context.network().getPeer(id).isWritable()) {
-                WitnessMessage message = seedDeltaRequest != null && Objects.equals(topologyChecksumById.get(id), seedBaseChecksum)
-                        ? seedDeltaRequest
-                        : fullRequest;
-                context.network().getPeer(id).send(Envelope.newBuilder().setWitness(message).build());
+                WitnessMessage message =
+                        seedDeltaRequest != null && Objects.equals(topologyChecksumById.get(id), seedBaseChecksum)
+                                ? seedDeltaRequest
+                                : fullRequest;
+                context.network()
+                        .getPeer(id)
+                        .send(Envelope.newBuilder().setWitness(message).build());
             }
         });
         onProgress.run();

@@ -1,12 +1,11 @@
 package io.shunt.catalog.witness;
 
-import io.shunt.protocol.wire.SeedDelta;
-import io.shunt.catalog.distribution.EncodedTopology;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.Generations;
+import io.shunt.catalog.distribution.EncodedTopology;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.protocol.Topology;
@@ -20,6 +19,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HistoryHead;
 import io.shunt.protocol.wire.LogPosition;
+import io.shunt.protocol.wire.SeedDelta;
 import io.shunt.protocol.wire.SurveyReply;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
@@ -150,7 +150,8 @@ public final class CatalogWitness implements Component {
             answerRequest(sender, envelope.getWitness().getRequest());
         } else if (envelope.getWitness().hasSurveyRequest()) {
             promiseGeneration(envelope.getWitness().getSurveyRequest());
-            replyWhenDurable(sender, WitnessMessage.newBuilder().setSurveyReply(createSurveyReply(envelope.getWitness())));
+            replyWhenDurable(
+                    sender, WitnessMessage.newBuilder().setSurveyReply(createSurveyReply(envelope.getWitness())));
         } else if (envelope.getWitness().hasSeedRecord()) {
             recordSeed(sender, envelope.getWitness().getSeedRecord());
         } else if (envelope.getWitness().hasSeedDelta()) {
@@ -163,17 +164,29 @@ public final class CatalogWitness implements Component {
         if (record.hasTopology()
                 && request.hasKnownTopology()
                 && !Generations.isNewer(record.getTopology(), request.getKnownTopology())) {
-            reply.setIsAbridged(true).getRecordBuilder().getTopologyBuilder().clearMembers().clearGroups();
+            reply.setIsAbridged(true)
+                    .getRecordBuilder()
+                    .getTopologyBuilder()
+                    .clearMembers()
+                    .clearGroups();
         }
-        return reply.setTopologyChecksum(EncodedTopology.encode(record.getTopology()).checksum()).build();
+        return reply.setTopologyChecksum(
+                        EncodedTopology.encode(record.getTopology()).checksum())
+                .build();
     }
 
     private void recordSeedDelta(Peer replica, SeedDelta seed) {
         EncodedTopology recorded = EncodedTopology.encode(record.getTopology());
-        EncodedTopology topology =
-                recorded.checksum() == seed.getChecksum() ? recorded : recorded.applyDelta(seed.getDelta(), seed.getChecksum());
+        EncodedTopology topology = recorded.checksum() == seed.getChecksum()
+                ? recorded
+                : recorded.applyDelta(seed.getDelta(), seed.getChecksum());
         if (topology != null) {
-            recordSeed(replica, WitnessRecord.newBuilder().setTopology(topology.state()).setHead(seed.getHead()).build());
+            recordSeed(
+                    replica,
+                    WitnessRecord.newBuilder()
+                            .setTopology(topology.state())
+                            .setHead(seed.getHead())
+                            .build());
         }
     }
 
