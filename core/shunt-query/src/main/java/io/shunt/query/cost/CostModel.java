@@ -293,10 +293,18 @@ public final class CostModel implements ScorerCosts {
         return delayNanos / Math.max(1e-3, 1 - 2 * delayNanos / Math.max(1, slackNanos));
     }
 
-    /** Returns the delay that one task with {@code work} adds to other queries, in the pool of {@code node}. */
-    public double computeTaskPrice(NodeModel node, Work work) {
-        NodePool pool = node.getMember().getRole() == NodeRole.INTAKE ? intakePool : joinPool;
-        return computePrice(pool.getUtilization()) * (pool.predictRunNanos(work) + predictExchangeNanos(pool));
+    /** Returns the delay that one task with {@code work} adds to other queries. */
+    public double computeTaskPrice(NodePool pool, Work work) {
+        return getPrice(pool) * (pool.predictRunNanos(work) + predictExchangeNanos(pool));
+    }
+
+    public double getPrice(NodePool pool) {
+        return computePrice(pool.getUtilization());
+    }
+
+    /** Returns the intake pool for an intake node, and the join pool for any other. */
+    public NodePool getPool(NodeModel node) {
+        return node.getMember().getRole() == NodeRole.INTAKE ? intakePool : joinPool;
     }
 
     private double predictExchangeNanos(NodePool pool) {

@@ -31,7 +31,7 @@ public final class SchedulerConfig {
 
     /** How long a probe may go unanswered, beyond two round trips. It covers a worker's slice and a young collection. */
     public final long silenceNanos;
-    /** Duplicates of running tasks may add this share to the dispatched work. Without a bound, a backlog doubles itself. */
+    /** Duplicates of running tasks may add this share to the work of a busy pool. Without a bound, a backlog doubles itself. */
     public final double duplicateBudget;
     /** A lane is assumed to get this share of the workers at least, which is also what workers reserve for sweeps. */
     public final double minLaneShare;

@@ -87,13 +87,18 @@ final class ShapeEstimator {
         return fragments;
     }
 
-    /** Adds {@code scorers} and one join. Operators on one site are fused, unless one row would outlast a batch without a checkpoint. */
+    /**
+     * Adds {@code scorers} and one join. Operators on one site are fused, unless one row would outlast a batch without a checkpoint, and
+     * the work on each side of that checkpoint is worth its exchange.
+     */
     private void addPass(ScorerSet scorers, Site site, double rowShare, List<PlannedFragment> fragments) {
         ScorerSet fused = ScorerSet.NONE;
         for (int scorerIndex : scorers.indexes()) {
             ScorerSet extended = fused.plus(ScorerSet.of(scorerIndex));
             double runNanos = model.getPool(site).predictRunNanos(new Work(model.sumMeanScoreNanos(extended), 0));
-            if (!fused.isEmpty() && runNanos > query.getMaxBatchNanos()) {
+            double savedNanos = Math.min(
+                    model.sumMeanScoreNanos(fused), model.getScorer(scorerIndex).getCosts().getMeanCpuNanos());
+            if (runNanos > query.getMaxBatchNanos() && savedNanos > model.getConfig().exchangeCpuNanos) {
                 fragments.add(new PlannedFragment(fused, false, site, rowShare));
                 extended = ScorerSet.of(scorerIndex);
             }

@@ -7,12 +7,12 @@ import io.shunt.query.cost.CostModel;
  * the delay that further worker time adds to other queries. See journal/decisions/move-costs.md.
  */
 record MoveCosts(double stayNanos, double moveNanos) {
-    /** Latencies have a heavy tail, so a late task is expected to take as long again. A copy takes the usual time. */
+    /** Latencies have a heavy tail, so a late task is expected to take as long again. A copy runs on a typical node. */
     static MoveCosts ofLateTask(TaskStatus task, long nowNanos) {
         long slackNanos = task.getSlackNanos(nowNanos);
         return new MoveCosts(
                 CostModel.weighDelay((double) task.getElapsedNanos(nowNanos), slackNanos),
-                CostModel.weighDelay((double) task.getUsualLatencyNanos(), slackNanos) + task.estimateCopyPriceNanos());
+                CostModel.weighDelay((double) task.getMeanCopyNanos(), slackNanos) + task.estimateCopyPriceNanos());
     }
 
     /**

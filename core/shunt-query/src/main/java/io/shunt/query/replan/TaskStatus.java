@@ -52,6 +52,15 @@ public interface TaskStatus {
     /** Returns the delay that a copy of the task would add to other queries, which is its worker time at the price of its pool. */
     double estimateCopyPriceNanos();
 
+    /** Returns the delay that one unit of worker time adds to other queries in the task's pool. */
+    double getPoolPrice();
+
+    /** Returns the expected latency of a copy on a typical node of the task's pool. */
+    long getMeanCopyNanos();
+
+    /** Returns the latency that such a copy seldom exceeds. It is below {@link #getUsualLatencyNanos} if the task's node is slow. */
+    long getUsualCopyNanos();
+
     /** Returns whether the task has taken longer than such tasks do on healthy nodes. */
     default boolean isOverdue(long nowNanos) {
         return getElapsedNanos(nowNanos) > getUsualLatencyNanos();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimeRule implements ReplanRule {
 
+    /** From this price on, which is that of a utilization of 0.8, duplicates get only {@code duplicate_budget}. */
+    private static final double BUDGET_PRICE = 25;
+
     private final SchedulerConfig config;
     private final Map<Lane, Double> spentNanosByLane = new EnumMap<>(Lane.class);
 
@@ -34,7 +37,7 @@ public final class TimeRule implements ReplanRule {
     public void onCompleted(TaskStatus task, long nowNanos) {
         spentNanosByLane.computeIfPresent(
                 task.getLane(),
-                (_, spentNanos) -> Math.max(0, spentNanos - config.duplicateBudget * getCostNanos(task)));
+                (_, spentNanos) -> Math.max(0, spentNanos - computeBudgetShare(task) * getCostNanos(task)));
     }
 
     /** Returns null if the task stays. The alternatives are costed once it has left its validity range. */
@@ -57,11 +60,19 @@ public final class TimeRule implements ReplanRule {
 
     /**
      * Returns the elapsed time up to which a task's node stays valid. Within two steps, its worker returns the unfinished rows or reports
-     * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm.
+     * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm. A usual latency
+     * counts for up to half of the available time, which leaves a copy the other half.
      */
     private long computeValidNanos(TaskStatus task, long nowNanos) {
         long availableNanos = task.getElapsedNanos(nowNanos) + task.getSlackNanos(nowNanos);
-        return Math.max(task.getUsualLatencyNanos(), 2 * config.getStepNanos(availableNanos));
+        return Math.max(
+                Math.min(task.getUsualCopyNanos(), Math.max(task.getMeanCopyNanos(), availableNanos / 2)),
+                2 * config.getStepNanos(availableNanos));
+    }
+
+    /** Idle time is cheap, so the share of duplicates rises as the price falls. */
+    private double computeBudgetShare(TaskStatus task) {
+        return config.duplicateBudget * Math.max(1, BUDGET_PRICE / task.getPoolPrice());
     }
 
     private double getCostNanos(TaskStatus task) {
@@ -70,7 +81,7 @@ public final class TimeRule implements ReplanRule {
 
     /** The limit rises with a task's lateness, so that many slightly late tasks cannot use up the budget of a straggler. */
     private boolean trySpendBudget(TaskStatus task, long nowNanos) {
-        double lateness = (double) task.getElapsedNanos(nowNanos) / task.getUsualLatencyNanos();
+        double lateness = (double) task.getElapsedNanos(nowNanos) / task.getUsualCopyNanos();
         if (spentNanosByLane.getOrDefault(task.getLane(), 0.0) > lateness * config.memoryNanos / 2) {
             return false;
         }

@@ -24,6 +24,10 @@ final class FakeTask implements Reoptimizer.Target {
     long usualLatencyNanos = Long.MAX_VALUE;
     double scoreWorkNanos;
     double copyPriceNanos;
+    double poolPrice = 100;
+    /** How much sooner a copy would finish. */
+    long slownessNanos;
+
     boolean quiet;
     boolean costly;
     int probeCount;
@@ -101,6 +105,21 @@ final class FakeTask implements Reoptimizer.Target {
     @Override
     public double estimateCopyPriceNanos() {
         return copyPriceNanos;
+    }
+
+    @Override
+    public double getPoolPrice() {
+        return poolPrice;
+    }
+
+    @Override
+    public long getMeanCopyNanos() {
+        return getUsualCopyNanos();
+    }
+
+    @Override
+    public long getUsualCopyNanos() {
+        return usualLatencyNanos - slownessNanos;
     }
 
     @Override

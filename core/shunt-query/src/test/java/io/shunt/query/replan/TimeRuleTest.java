@@ -51,6 +51,30 @@ class TimeRuleTest {
     }
 
     @Test
+    void duplicatesTheTaskOfASlowNodeWithinThatNodesUsualLatency() {
+        FakeTask task = createOverdueTask(Lane.SCREEN);
+
+        assertThat(task.applyRule(rule, 300 * MILLISECOND)).isEmpty();
+        task.slownessNanos = LATE_NANOS - 50 * MILLISECOND;
+        assertThat(task.applyRule(rule, 300 * MILLISECOND)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void earnsMoreBudgetInAnIdlePool() {
+        countDuplicates(Lane.SCREEN, TASK_COUNT);
+        var completedTask = new FakeTask(State.COMPLETED);
+        completedTask.poolPrice = 5;
+
+        int duplicateCount = 0;
+        for (int index = 0; index < TASK_COUNT; index++) {
+            rule.onCompleted(completedTask, 0);
+            duplicateCount += countDuplicates(Lane.SCREEN, 1);
+        }
+
+        assertThat((double) duplicateCount).isCloseTo(5 * CONFIG.duplicateBudget * TASK_COUNT, within(2.0));
+    }
+
+    @Test
     void duplicatesNoPartOfASweep() {
         FakeTask task = createOverdueTask(Lane.SWEEP);
         task.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));

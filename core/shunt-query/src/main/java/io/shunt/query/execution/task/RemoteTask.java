@@ -1,5 +1,6 @@
 package io.shunt.query.execution.task;
 
+import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.Work;
@@ -24,6 +25,10 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     /** The latency that such a task seldom exceeds on a healthy node. */
     private long usualLatencyNanos;
 
+    private long meanLatencyNanos;
+    /** How much longer the task's rows take on its node than on one of the median speed. */
+    private long slownessNanos;
+
     private long reportedAtNanos;
     private long endNanos = -1;
 
@@ -44,9 +49,12 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
 
     protected abstract void sendCancellation();
 
-    final void setPrediction(double newPredictedNanos, double usualExcessNanos) {
+    final void setPrediction(double newPredictedNanos, double meanExcessNanos, double usualExcessNanos) {
         predictedNanos = newPredictedNanos;
         usualLatencyNanos = (long) (newPredictedNanos + usualExcessNanos);
+        meanLatencyNanos = (long) (newPredictedNanos + meanExcessNanos);
+        Work work = getWork();
+        slownessNanos = (long) Math.max(0, node.predictRunNanos(work) - getPool().predictMedianRunNanos(work));
     }
 
     public final double getPredictedNanos() {
@@ -55,6 +63,7 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
 
     final void postponeOverdue(long delayNanos) {
         usualLatencyNanos += delayNanos;
+        meanLatencyNanos += delayNanos;
     }
 
     public final void recordReport(long nowNanos) {
@@ -156,7 +165,26 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
 
     @Override
     public final double estimateCopyPriceNanos() {
-        return tracker.getCostModel().computeTaskPrice(node, getWork());
+        return tracker.getCostModel().computeTaskPrice(getPool(), getWork());
+    }
+
+    @Override
+    public final double getPoolPrice() {
+        return tracker.getCostModel().getPrice(getPool());
+    }
+
+    private NodePool getPool() {
+        return tracker.getCostModel().getPool(node);
+    }
+
+    @Override
+    public final long getMeanCopyNanos() {
+        return meanLatencyNanos - slownessNanos;
+    }
+
+    @Override
+    public final long getUsualCopyNanos() {
+        return usualLatencyNanos - slownessNanos;
     }
 
     @Override

@@ -78,9 +78,11 @@ public final class TaskTracker {
     }
 
     public void startTask(RemoteTask task, Envelope.Builder request, double predictedRunNanos) {
+        LatencyEstimator excess = getExcess(task);
         task.setPrediction(
                 task.getNode().getRoundTripNanos() + predictedRunNanos,
-                getExcess(task).getBoundNanos() + config.tickNanos);
+                Math.max(0, excess.getMeanNanos()) + config.tickNanos,
+ excess.getBoundNanos() + config.tickNanos);
         taskById.put(task.id, task);
         task.getNode().addTask(task);
         health.send(task.getNode(), request);
