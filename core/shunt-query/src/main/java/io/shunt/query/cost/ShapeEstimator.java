@@ -97,7 +97,8 @@ final class ShapeEstimator {
             ScorerSet extended = fused.plus(ScorerSet.of(scorerIndex));
             double runNanos = model.getPool(site).predictRunNanos(new Work(model.sumMeanScoreNanos(extended), 0));
             double savedNanos = Math.min(
-                    model.sumMeanScoreNanos(fused), model.getScorer(scorerIndex).getCosts().getMeanCpuNanos());
+                    model.sumMeanScoreNanos(fused),
+                    model.getScorer(scorerIndex).getCosts().getMeanCpuNanos());
             if (runNanos > query.getMaxBatchNanos() && savedNanos > model.getConfig().exchangeCpuNanos) {
                 fragments.add(new PlannedFragment(fused, false, site, rowShare));
                 extended = ScorerSet.of(scorerIndex);

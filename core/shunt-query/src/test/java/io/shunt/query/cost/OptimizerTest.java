@@ -123,6 +123,18 @@ class OptimizerTest {
     }
 
     @Test
+    void fusesCheapScorersWithOneThatOutlastsABatch() {
+        addImageScorer(20 * MILLISECOND, 1);
+        var scoreFirst = new Optimizer(model, (onDemandScorers, _) -> onDemandScorers);
+
+        assertThat(scoreFirst
+                        .optimize(plan, query, null, 0)
+                        .getFirstFragment(ScorerSet.ofFirst(3))
+                        .scorers())
+                .isEqualTo(ScorerSet.ofFirst(3));
+    }
+
+    @Test
     void countsTheConcurrencyOfAScorerThatWaits() {
         addImageScorer(1_000, 0.5);
         model.getScorer(2).setWaitNanos(10 * MILLISECOND, 0);

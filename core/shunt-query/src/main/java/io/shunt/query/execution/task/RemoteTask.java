@@ -1,8 +1,8 @@
 package io.shunt.query.execution.task;
 
-import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodePool;
 import io.shunt.query.cost.Work;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Reoptimizer;
@@ -54,7 +54,8 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         usualLatencyNanos = (long) (newPredictedNanos + usualExcessNanos);
         meanLatencyNanos = (long) (newPredictedNanos + meanExcessNanos);
         Work work = getWork();
-        slownessNanos = (long) Math.max(0, node.predictRunNanos(work) - getPool().predictMedianRunNanos(work));
+        slownessNanos =
+                (long) Math.max(0, node.predictRunNanos(work) - getPool().predictMedianRunNanos(work));
     }
 
     public final double getPredictedNanos() {

@@ -82,7 +82,7 @@ public final class TaskTracker {
         task.setPrediction(
                 task.getNode().getRoundTripNanos() + predictedRunNanos,
                 Math.max(0, excess.getMeanNanos()) + config.tickNanos,
- excess.getBoundNanos() + config.tickNanos);
+                excess.getBoundNanos() + config.tickNanos);
         taskById.put(task.id, task);
         task.getNode().addTask(task);
         health.send(task.getNode(), request);
