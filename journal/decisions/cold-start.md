@@ -76,6 +76,11 @@ were warm: their compilers took 5 to 26 ms/s in the first 6 s. Only the first se
 What a small run lacks is lazy connections. With over 16 coordinators, a client opened its four TLS connections at its first screen, and meanwhile sent screens to another group's coordinator. A load host does that for
 50 clients on two or three threads. `ShuntClient.connectStations` now opens them earlier, and the benchmark calls it. This cause was read from the code.
 
+With TLS and a warm load generator, no node loaded more than a few classes when the load began, and C2 discarded nothing. The load generator lost two methods at the first error, so it now initializes the clients' classes.
+The first second still missed up to 30% of its screens, but the event loops spent it in the run queue of four cores that they shared with the generator, so it says nothing about a fleet.
+
+A full warm-up now profiles every method at once. Before, over 3,000 methods got tier 2 while C2 was busy, and a short warm-up could not move them on. That was not measured by itself.
+
 ## Each step by itself
 
 26 nodes on one machine at a load average of 29 to 42. Variants of one run are different nodes of that run. The load generator was cold, with a send lag of 63 to 97 ms.

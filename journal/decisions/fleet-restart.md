@@ -89,6 +89,9 @@ Nine nodes on four shared cores with `cgroup` limits, at 800 scans/s and 50 swee
 | The two flags at -1, with the low thresholds | 25 s | 2 sweeps |
 | **Also `TieredOldPercentage`, `Tier0Delay` and higher thresholds** | 12 s | 1 screen at 13 s, and none in the next 45 s |
 
+At a coordinator's peak load of 3,200 scans/s, with cheaper stand-ins, the last such second was 20 s before and 11 s after. The first rule change then cost 29 screens, at 19 s. That comparison includes the day's other changes.
+After a minute, the coordinator's event loop still took 370 ms/s against 315, because C2 had not finished.
+
 **What failed:** the two flags alone. A method that has run for ten times a threshold ignores them, and with low thresholds that is nearly every method. Hot loops still ignore them, and do reach C2.
 
 ## A worker's restart in a running cluster

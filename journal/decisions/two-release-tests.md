@@ -51,4 +51,6 @@ Each row is one run. No run violated a promise. The first two upgraded 0.4.0, sh
   stalls of code that runs for the first time, which "Link every lambda in the AOT cache, and initialize classes early" addresses. That commit is in 0.4.0, but the run was not repeated, so the cause is not confirmed.
 - In the third run, most misses began when the leader of three replicas was killed while another was restarting. The guard stopped the command three times. The second upgrade did not run, because the
   benchmark used up its attempts while a killed node was starting; it now pauses between them.
+- Between the two releases, with C2 and five catalog replicas, 14 nodes on four shared cores got 400 scans/s and the random faults for 330 s. No sweep of 4,978 missed. The upgrade missed 23 of 26,171 screens,
+  when two rule workers paused while the third restarted. The rollback missed none of 29,279, and the first half of the second upgrade 2 of 10,935, in a coordinator's pause. No first batch missed any.
 - Five racks make each batch a fifth of the fleet instead of a twentieth. A batch took 41 s, so 805 nodes in 20 batches would take 14 minutes.
