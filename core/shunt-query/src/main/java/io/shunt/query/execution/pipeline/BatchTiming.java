@@ -39,7 +39,7 @@ public final class BatchTiming {
                         || (hasEarlierRows && stage.getWaitNanos(nowNanos) < deadlines.getMaxBatchNanos() / 4));
     }
 
-    /** Returns the time by which workers order a task of {@code nowNanos}. A sweep is due at its deadline, and a short screen after one step. */
+    /** Returns the time by which workers order a task of {@code nowNanos}. A sweep is due at its deadline, and a small screen after one batch or step. */
     public long getDueNanos(long nowNanos) {
         if (scheduler.getLane() == Lane.SWEEP) {
             return deadlines.getFirstNanos();
@@ -49,7 +49,9 @@ public final class BatchTiming {
         long stepNanos = config.getStepNanos(deadlines.getTimeoutNanos());
         if (stepNanos <= BatchTask.SAME_URGENCY_NANOS
                 && pipeline.getLedger().getRows().size() <= config.maxBatchRowCount) {
-            return startNanos + stepNanos;
+            // Screens with short timeouts run in order of arrival, as they leave a short queue.
+            boolean isShort = deadlines.getTimeoutNanos() <= QueryDeadlines.MAX_SHORT_TIMEOUT_NANOS;
+            return startNanos + (isShort ? deadlines.getMaxBatchNanos() : stepNanos);
         }
         return Math.max(
                 startNanos + computeScheduledNanos(),

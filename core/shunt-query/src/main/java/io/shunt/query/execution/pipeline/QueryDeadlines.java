@@ -1,5 +1,6 @@
 package io.shunt.query.execution.pipeline;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.shunt.query.cost.SchedulerConfig;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The deadlines of the queries that share one {@link RowPipeline}. Unless it is {@linkplain #share shared}, all of them are equal. */
 public final class QueryDeadlines {
+    static final long MAX_SHORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
     private final SchedulerConfig config;
     private final long firstNanos;
     private final long timeoutNanos;
@@ -43,6 +46,11 @@ public final class QueryDeadlines {
     /** Returns the deadline of the first query, which orders the pipelines. No later query has an earlier one. */
     long getFirstNanos() {
         return firstNanos;
+    }
+
+    /** Like {@link #getFirstNanos}, with all timeouts up to {@link #MAX_SHORT_TIMEOUT_NANOS} counted as that. */
+    long getArrivalOrderNanos() {
+        return firstNanos + Math.max(0, MAX_SHORT_TIMEOUT_NANOS - timeoutNanos);
     }
 
     /** Returns the earliest deadline of the queries that still wait. */

@@ -1,25 +1,51 @@
 package io.shunt.query.execution.pipeline;
 
+import java.util.List;
 import io.shunt.query.cost.Work;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** The stages of one lane that wait for scoring, or those that wait for the join, earliest deadline first. */
+/**
+ * The stages of one lane that wait for scoring, or those that wait for the join, earliest deadline first. A short queue of screens
+ * is in order of arrival instead: no deadline is at risk there, and a screen with a later one would wait for the whole busy period.
+ */
 final class RowQueue {
-    private final NavigableSet<StageExecution> stages = new TreeSet<>(RowQueue::compareStages);
+    /** The order of arrival holds while the rows finish within this share of every timeout, and resumes at half of it. */
+    private static final double MAX_DRAIN_TIMEOUT_SHARE = 0.25;
+
+    private NavigableSet<StageExecution> stages = new TreeSet<>(this::compareStages);
+    private boolean isInArrivalOrder;
+
+    /** The shortest timeout since the queue was last empty. */
+    private long minTimeoutNanos = Long.MAX_VALUE;
+
     private double scoreWorkNanos;
     private double joinWorkNanos;
     private int rowCount;
 
-    private static int compareStages(StageExecution left, StageExecution right) {
-        int order = Long.compare(
-                left.pipeline.getDeadlines().getFirstNanos(),
-                right.pipeline.getDeadlines().getFirstNanos());
+    private long getOrderNanos(StageExecution stage) {
+        QueryDeadlines deadlines = stage.pipeline.getDeadlines();
+        return isInArrivalOrder ? deadlines.getArrivalOrderNanos() : deadlines.getFirstNanos();
+    }
+
+    private int compareStages(StageExecution left, StageExecution right) {
+        int order = Long.compare(getOrderNanos(left), getOrderNanos(right));
         order = order != 0 ? order : Long.compare(left.pipeline.sequence, right.pipeline.sequence);
         // The rows that are nearest to their verdicts go first.
         order = order != 0 ? order : Integer.compare(right.knownScorers.size(), left.knownScorers.size());
         order = order != 0 ? order : Integer.compare(left.pendingScorers.size(), right.pendingScorers.size());
         return order != 0 ? order : Integer.compare(left.index, right.index);
+    }
+
+    /** Chooses the order for a queue whose rows finish within {@code drainNanos}. */
+    void reviewOrder(double drainNanos) {
+        double maxShare = isInArrivalOrder ? MAX_DRAIN_TIMEOUT_SHARE : MAX_DRAIN_TIMEOUT_SHARE / 2;
+        if (isInArrivalOrder != drainNanos <= maxShare * (double) minTimeoutNanos) {
+            isInArrivalOrder = !isInArrivalOrder;
+            List<StageExecution> unsortedStages = List.copyOf(stages);
+            stages = new TreeSet<>(this::compareStages);
+            stages.addAll(unsortedStages);
+        }
     }
 
     NavigableSet<StageExecution> getStages() {
@@ -47,11 +73,13 @@ final class RowQueue {
 
     void addStage(StageExecution stage) {
         stages.add(stage);
+        minTimeoutNanos = Math.min(minTimeoutNanos, stage.pipeline.getTimeoutNanos());
     }
 
     void removeStage(StageExecution stage) {
         stages.remove(stage);
         if (stages.isEmpty()) {
+            minTimeoutNanos = Long.MAX_VALUE;
             // Discards the rounding errors.
             scoreWorkNanos = 0;
             joinWorkNanos = 0;

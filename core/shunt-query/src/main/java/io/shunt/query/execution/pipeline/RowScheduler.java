@@ -102,6 +102,11 @@ public final class RowScheduler {
 
     /** Sends every batch that a worker can take now. Joins go first, so a busy join tier is given no scoring. */
     public void dispatch(long nowNanos) {
+        if (lane == Lane.SCREEN) {
+            double drainNanos = admission.predictDrainNanos(joinQueue.getRowCount() + scoreQueue.getRowCount());
+            joinQueue.reviewOrder(drainNanos);
+            scoreQueue.reviewOrder(drainNanos);
+        }
         dispatchQueue(joinQueue, nowNanos);
         int queuedRowCount = scoreQueue.getRowCount();
         dispatchQueue(scoreQueue, nowNanos);
