@@ -27,6 +27,11 @@ public final class Batcher {
 
     private static final double ROW_DELAY_SHARE = 0.4;
 
+    // A screen's pin and write delay nothing while its rows are being joined, so their intervals are at least these shares of that time.
+    private static final double PIN_JOIN_LATENCY_SHARE = 0.6;
+    private static final double WRITE_JOIN_LATENCY_SHARE = 0.8;
+    private static final int JOIN_LATENCY_SAMPLE_COUNT = 64;
+
     private final SchedulerConfig config;
     private final CostModel model;
     private final EventLoop loop;
@@ -40,6 +45,7 @@ public final class Batcher {
     private final BatchTimer readTimer = new BatchTimer();
     private List<LongConsumer> waitingReads = new ArrayList<>();
     private int storeCount;
+    private double meanJoinLatencyNanos;
 
     /** {@code queryCount} returns the number of running queries. */
     public Batcher(
@@ -94,8 +100,16 @@ public final class Batcher {
 
     /** Schedules the next pin round. */
     public void schedulePin(long timeoutNanos, long nowNanos) {
+        schedulePin(getIntervalNanos(), timeoutNanos, nowNanos);
+    }
+
+    public void scheduleScreenPin(long timeoutNanos, long nowNanos) {
+        schedulePin(getScreenIntervalNanos(PIN_JOIN_LATENCY_SHARE), timeoutNanos, nowNanos);
+    }
+
+    private void schedulePin(long intervalNanos, long timeoutNanos, long nowNanos) {
         double share = Math.min(MAX_PIN_DELAY_SHARE, MIN_PIN_DELAY_SHARE + pacer.getBusyShare() / 2);
-        pinTimer.addQuery(getIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
+        pinTimer.addQuery(intervalNanos, (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
     /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */
@@ -108,6 +122,22 @@ public final class Batcher {
     /** Schedules the next flush of {@link #getWriter}, and returns its time. */
     public long scheduleWrite(long timeoutNanos, long nowNanos) {
         return writeTimer.addQuery(getIntervalNanos(), getMaxDelayNanos(timeoutNanos), nowNanos);
+    }
+
+    /** Like {@link #scheduleWrite}, for scans that are also being joined. */
+    public long scheduleScreenWrite(long timeoutNanos, long nowNanos) {
+        return writeTimer.addQuery(
+                getScreenIntervalNanos(WRITE_JOIN_LATENCY_SHARE), getMaxDelayNanos(timeoutNanos), nowNanos);
+    }
+
+    private long getScreenIntervalNanos(double joinLatencyShare) {
+        return Math.max(getIntervalNanos(), isPaced() ? (long) (joinLatencyShare * meanJoinLatencyNanos) : 0);
+    }
+
+    /** Records the time from a screen's arrival to its last verdict. */
+    public void recordJoinLatency(long latencyNanos) {
+        long sampleNanos = Math.min(latencyNanos, 2 * config.maxBatchDelayNanos);
+        meanJoinLatencyNanos += (sampleNanos - meanJoinLatencyNanos) / JOIN_LATENCY_SAMPLE_COUNT;
     }
 
     /** Changes the number of running stores, which share writes as queries do. */

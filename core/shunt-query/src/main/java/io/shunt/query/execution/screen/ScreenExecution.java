@@ -96,7 +96,7 @@ public final class ScreenExecution extends QueryExecution {
     @Override
     protected void start(long nowNanos) {
         long timeoutNanos = request.getTimeoutNanos();
-        batcher.schedulePin(timeoutNanos, nowNanos);
+        batcher.scheduleScreenPin(timeoutNanos, nowNanos);
         rowsDueNanos = batcher.scheduleRows(request.message().getScreen().getScansCount(), timeoutNanos, nowNanos);
         writeFlushNanos = nowNanos;
         memory.reserve(decoder.estimateHeapBytes());
@@ -235,7 +235,7 @@ public final class ScreenExecution extends QueryExecution {
     }
 
     private void sendWrite(long nowNanos) {
-        writeFlushNanos = batcher.scheduleWrite(request.getTimeoutNanos(), nowNanos);
+        writeFlushNanos = batcher.scheduleScreenWrite(request.getTimeoutNanos(), nowNanos);
         batcher.getWriter()
                 .writeWithinRetention(
                         decoder.getScans(),
@@ -310,6 +310,7 @@ public final class ScreenExecution extends QueryExecution {
         }
         if (!hasJoined && pipeline.hasFinished(rows)) {
             hasJoined = true;
+            batcher.recordJoinLatency(nowNanos - request.arrivalNanos());
             recordStage(ScreenMetrics.Stage.JOINED, nowNanos);
         }
         if (pin == null) {
