@@ -3,12 +3,16 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BatchTimersTest {
@@ -80,6 +84,34 @@ class BatchTimersTest {
         }
 
         assertThat(maxTaskCount).isBetween(1, 3);
+    }
+
+    @Test
+    void shortQueueOfScreensLeavesInOrderOfArrival() {
+        assertThat(listDispatchOrder(60)).hasSize(60).isSorted();
+    }
+
+    @Test
+    void longQueueOfScreensLeavesEarliestDeadlineFirst() {
+        List<Integer> order = listDispatchOrder(1_600);
+
+        assertThat(order.indexOf(1_599)).isPositive().isLessThan(order.indexOf(1_598) - 100);
+    }
+
+    /** Submits screens of one scan at once, every second with a shorter timeout. Returns their indexes in the order of their first tasks. */
+    private List<Integer> listDispatchOrder(int screenCount) {
+        List<EncodedScan> scans = createScans(screenCount);
+        List<ByteString> payloads = scans.stream().map(EncodedScan::payload).toList();
+        Set<Integer> order = new LinkedHashSet<>();
+        cluster.network.observe((_, _, envelope) -> envelope.getExecution()
+                .getTask()
+                .getPayloadsList()
+                .forEach(payload -> order.add(payloads.indexOf(payload))));
+        for (int index = 0; index < screenCount; index++) {
+            cluster.screen(List.of(scans.get(index)), index % 2 == 0 ? 500 : 200);
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(500));
+        return List.copyOf(order);
     }
 
     private double getStageMicros(String stage) {

@@ -27,7 +27,8 @@ public final class Batcher {
 
     private static final double ROW_DELAY_SHARE = 0.4;
 
-    // A screen's pin and write delay nothing while its rows are being joined, so their intervals are at least these shares of that time.
+    // A screen's pin and write delay nothing while its rows are being joined, so their intervals are at least these
+    // shares of that time.
     private static final double PIN_JOIN_LATENCY_SHARE = 0.6;
     private static final double WRITE_JOIN_LATENCY_SHARE = 0.8;
     private static final int JOIN_LATENCY_SAMPLE_COUNT = 64;

@@ -1,7 +1,7 @@
 package io.shunt.query.execution.pipeline;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.ClientRequest;

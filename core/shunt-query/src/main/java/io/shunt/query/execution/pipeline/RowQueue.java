@@ -1,7 +1,7 @@
 package io.shunt.query.execution.pipeline;
 
-import java.util.List;
 import io.shunt.query.cost.Work;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 

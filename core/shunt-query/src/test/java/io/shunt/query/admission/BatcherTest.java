@@ -1,0 +1,93 @@
+package io.shunt.query.admission;
+
+import static io.shunt.query.Fixtures.CONFIG;
+import static io.shunt.query.Fixtures.MILLISECOND;
+import static io.shunt.query.Fixtures.createCostModel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.protocol.PinListener;
+import io.shunt.protocol.ScanWriter;
+import io.shunt.protocol.VersionPinner;
+import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.Failure;
+import io.shunt.testkit.SimulatedEventLoop;
+import io.shunt.testkit.VirtualScheduler;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BatcherTest implements VersionPinner, ScanWriter {
+    private static final long START_NANOS = 2_000 * MILLISECOND;
+    private static final long TIMEOUT_NANOS = 300 * MILLISECOND;
+
+    private final SimulatedEventLoop loop = new SimulatedEventLoop(new VirtualScheduler(1));
+    private final PinRounds pins = new PinRounds(this, loop, _ -> {});
+    private int queryCount = 100;
+    private int pinRoundCount;
+    private final Batcher batcher = new Batcher(CONFIG, createCostModel(), loop, pins, this, () -> queryCount);
+
+    /** Sends a write and a pin round at {@link #START_NANOS}, after joins that took 20 ms. */
+    @BeforeEach
+    void recordSlowJoins() {
+        for (int index = 0; index < 1_000; index++) {
+            batcher.recordJoinLatency(20 * MILLISECOND);
+        }
+        batcher.refresh(START_NANOS);
+        batcher.schedulePin(TIMEOUT_NANOS, START_NANOS);
+        batcher.scheduleWrite(TIMEOUT_NANOS, START_NANOS);
+        batcher.flushIfDue(START_NANOS);
+    }
+
+    @Test
+    void delaysTheWriteOfAScreenWhileItsJoinWouldBeLater() {
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+                .isBetween(15 * MILLISECOND, 17 * MILLISECOND);
+    }
+
+    @Test
+    void keepsTheIntervalOfAStore() {
+        assertThat(batcher.scheduleWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+                .isEqualTo(CONFIG.tickNanos);
+    }
+
+    @Test
+    void ignoresEarlierJoinsForALoneScreen() {
+        queryCount = 1;
+        batcher.refresh(START_NANOS + 20_000 * MILLISECOND);
+
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+                .isLessThanOrEqualTo(CONFIG.tickNanos);
+    }
+
+    @Test
+    void sendsThePinOfAnIdleLoopWithinAThirdOfTheLongestWriteDelay() {
+        pins.add(_ -> {});
+        batcher.scheduleScreenPin(TIMEOUT_NANOS, START_NANOS);
+
+        batcher.flushIfDue(START_NANOS + 7 * MILLISECOND);
+        assertThat(pinRoundCount).isZero();
+        batcher.flushIfDue(START_NANOS + 8 * MILLISECOND);
+        assertThat(pinRoundCount).isOne();
+    }
+
+    @Override
+    public boolean hasTokenLease() {
+        return true;
+    }
+
+    @Override
+    public Cancellable requestPin(PinListener listener) {
+        pinRoundCount++;
+        return () -> {};
+    }
+
+    @Override
+    public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<Failure> onOutcome) {}
+
+    @Override
+    public int flush(long intervalNanos) {
+        return 4;
+    }
+}
