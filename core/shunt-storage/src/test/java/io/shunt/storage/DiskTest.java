@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,5 +129,24 @@ class DiskTest {
 
         assertThat(lastSyncedBytes).contains((byte) 0, (byte) 7).hasSizeGreaterThan(2);
         assertThat(listings).containsOnly(List.of("synced"), List.of("synced", "unsynced"));
+    }
+
+    @Test
+    void readsManyRangesAndOmitsThoseOfAMissingFile(@TempDir Path rangeDirectory) throws IOException {
+        var disk = new FileDisk(rangeDirectory);
+        byte[] content = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(content);
+        // A write of this size bypasses the page cache, so the first reads are parallel.
+        disk.write("table", 0, content);
+        List<Disk.Range> ranges = IntStream.range(0, 21)
+                .mapToObj(index -> new Disk.Range(index == 5 ? "missing" : "table", index * 40_000, 100))
+                .toList();
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(disk.tryReadRanges(ranges))
+                    .hasSize(20)
+                    .allSatisfy((range, bytes) -> assertThat(bytes)
+                            .isEqualTo(Arrays.copyOfRange(content, range.offset(), range.offset() + 100)));
+        }
     }
 }

@@ -1,7 +1,9 @@
 package io.shunt.storage.disk;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A flat directory of files. Calls block. One thread may modify the disk while another reads it. */
 public interface Disk {
@@ -28,8 +30,18 @@ public interface Disk {
         return content.length;
     }
 
-    /** Prepares for reads of small {@code ranges}, so that those need not wait for the device one after another. It ignores errors. */
-    default void prefetch(List<Range> ranges) {}
+    /** Reads small {@code ranges}, which need not wait for the device one after another. The result lacks those whose read has failed. */
+    default Map<Range, byte[]> tryReadRanges(List<Range> ranges) {
+        Map<Range, byte[]> contentByRange = new HashMap<>();
+        for (Range range : ranges) {
+            try {
+                contentByRange.put(range, read(range.name(), range.offset(), range.length()));
+            } catch (IOException _) {
+                // The caller reads it again, and reports that failure.
+            }
+        }
+        return contentByRange;
+    }
 
     /** Like {@link #read} at offset 0, but from the device, whose damage the page cache can hide. */
     byte[] readUncached(String name, int length) throws IOException;

@@ -12,14 +12,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -77,35 +78,28 @@ public final class FileDisk implements Disk {
         }
     }
 
-    /** Reads the ranges into the page cache in parallel, unless that has the first one. */
+    /** Reads the ranges in parallel, unless the page cache has the first one. */
     @Override
-    public void prefetch(List<Range> ranges) {
+    public Map<Range, byte[]> tryReadRanges(List<Range> ranges) {
         if (ranges.size() < PREFETCH_THREAD_COUNT || isCached(ranges.getFirst())) {
-            return;
+            return Disk.super.tryReadRanges(ranges);
         }
-        Queue<Range> unreadRanges = new ConcurrentLinkedQueue<>(ranges);
-        CompletableFuture.allOf(Stream.generate(
-                                () -> CompletableFuture.runAsync(() -> readRanges(unreadRanges), PREFETCH_EXECUTOR))
-                        .limit(PREFETCH_THREAD_COUNT)
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
-    }
-
-    private void readRanges(Queue<Range> ranges) {
-        for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
-            try {
-                read(range.name(), range.offset(), range.length());
-            } catch (IOException _) {
-                // The read that follows the prefetch reports it.
-            }
+        List<CompletableFuture<Map<Range, byte[]>>> parts = new ArrayList<>();
+        int partSize = Math.ceilDiv(ranges.size(), PREFETCH_THREAD_COUNT);
+        for (int start = 0; start < ranges.size(); start += partSize) {
+            List<Range> part = ranges.subList(start, Math.min(ranges.size(), start + partSize));
+            parts.add(CompletableFuture.supplyAsync(() -> Disk.super.tryReadRanges(part), PREFETCH_EXECUTOR));
         }
+        Map<Range, byte[]> contentByRange = new HashMap<>();
+        parts.forEach(part -> contentByRange.putAll(part.join()));
+        return contentByRange;
     }
 
     private boolean isCached(Range range) {
         try (FileChannel channel = FileChannel.open(directory.resolve(range.name()), READ)) {
             return isCached(channel, range.offset(), range.length());
         } catch (IOException _) {
-            // The read that follows the prefetch reports it.
+            // The read that follows reports it.
             return true;
         }
     }

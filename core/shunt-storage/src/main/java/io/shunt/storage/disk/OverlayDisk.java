@@ -3,6 +3,7 @@ package io.shunt.storage.disk;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,9 @@ public final class OverlayDisk implements Disk {
     }
 
     @Override
-    public void prefetch(List<Range> ranges) {
-        disk.prefetch(ranges);
+    public Map<Range, byte[]> tryReadRanges(List<Range> ranges) {
+        // Only a segment has an overlay, and these are ranges of tables.
+        return disk.tryReadRanges(ranges);
     }
 
     @Override

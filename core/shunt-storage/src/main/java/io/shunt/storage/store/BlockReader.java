@@ -11,6 +11,7 @@ import io.shunt.storage.row.Rows;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows in a range of a segment, and verifies their blocks. One thread at a time may use it. */
@@ -83,12 +84,13 @@ final class BlockReader {
     }
 
     /** Returns the blocks of a segment's {@link Segment#table} that have {@code parcelHash} or a gap. */
-    List<Extent> findBlocks(Segment segment, int parcelHash) throws CorruptionException {
+    List<Extent> findBlocks(Segment segment, Map<Disk.Range, byte[]> readPages, int parcelHash)
+            throws CorruptionException {
         var blockNumbers = new BitSet();
         try {
-            requireNonNull(segment.table).findBlocks(disk, parcelHash, blockNumbers);
+            requireNonNull(segment.table).findBlocks(disk, readPages, parcelHash, blockNumbers);
             if (segment.hasDecisionGaps) {
-                segment.table.findBlocks(disk, DecisionRows.GAP_HASH, blockNumbers);
+                segment.table.findBlocks(disk, readPages, DecisionRows.GAP_HASH, blockNumbers);
             }
         } catch (IOException exception) {
             throw new CorruptionException(segment, exception);
@@ -98,9 +100,9 @@ final class BlockReader {
                 : blockNumbers.stream().mapToObj(readDirectory(segment)::get).toList();
     }
 
-    /** Prepares for {@link #findBlocks} on each of {@code tables}. */
-    void prefetchIndexPages(List<Segment> tables, int parcelHash) {
-        disk.prefetch(tables.stream()
+    /** Returns the pages for {@link #findBlocks} on each of {@code tables}. */
+    Map<Disk.Range, byte[]> readIndexPages(List<Segment> tables, int parcelHash) {
+        return disk.tryReadRanges(tables.stream()
                 .map(segment -> requireNonNull(segment.table).locateIndexPage(parcelHash))
                 .toList());
     }

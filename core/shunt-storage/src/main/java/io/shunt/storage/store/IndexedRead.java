@@ -1,10 +1,12 @@
 package io.shunt.storage.store;
 
+import io.shunt.storage.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +63,9 @@ abstract class IndexedRead implements HistoryReader.Read, BlockReader.Visitor {
     }
 
     private void searchIndexes(List<Segment> tables, BlockReader blocks) throws IOException {
-        blocks.prefetchIndexPages(tables, parcelHash);
+        Map<Disk.Range, byte[]> pages = blocks.readIndexPages(tables, parcelHash);
         for (Segment table : tables) {
-            for (Extent extent : blocks.findBlocks(table, parcelHash)) {
+            for (Extent extent : blocks.findBlocks(table, pages, parcelHash)) {
                 if (extent.groupId == groupId && needsBlock(extent)) {
                     foundBlocks.add(new FoundBlock(table, extent));
                 }

@@ -146,27 +146,44 @@ final class Table {
         return summary.hasRuleHits() ? RuleHits.parseFrom(summary.getRuleHits()) : null;
     }
 
-    /** Sets the numbers of the blocks that have {@code parcelHash}. It usually reads one page. */
-    void findBlocks(Disk disk, int parcelHash, BitSet blockNumbers) throws IOException {
+    /** Sets the numbers of the blocks that have {@code parcelHash}. It usually needs only one page, which {@code readPages} may have. */
+    void findBlocks(Disk disk, Map<Disk.Range, byte[]> readPages, int parcelHash, BitSet blockNumbers)
+            throws IOException {
         int pageIndex = findFirstPage(parcelHash);
         for (boolean hasMore = true; hasMore && pageIndex < lastHashes.length; pageIndex++) {
-            int offset = indexOffset + pageIndex * INDEX_PAGE_BYTES;
-            ByteBuffer page = readContent(
-                    disk, fileName, offset, Math.min(offset + INDEX_PAGE_BYTES, summaryOffset), Blocks.METADATA);
-            while (page.hasRemaining()) {
-                int hash = page.getInt();
-                int blockNumber = page.getChar();
-                if (hash == parcelHash) {
-                    blockNumbers.set(blockNumber);
-                }
+            Disk.Range range = locatePage(pageIndex);
+            byte[] block = readPages.get(range);
+            if (block == null) {
+                block = disk.read(fileName, range.offset(), range.length());
             }
+            searchPage(verifyBlock(block, range.offset(), range.length(), Blocks.METADATA), parcelHash, blockNumbers);
             hasMore = lastHashes[pageIndex] == parcelHash;
         }
     }
 
     /** Returns the range that {@link #findBlocks} reads first, which may be empty. */
     Disk.Range locateIndexPage(int parcelHash) {
-        int offset = Math.min(indexOffset + findFirstPage(parcelHash) * INDEX_PAGE_BYTES, summaryOffset);
+        return locatePage(findFirstPage(parcelHash));
+    }
+
+    private static void searchPage(ByteBuffer page, int parcelHash, BitSet blockNumbers) {
+        int low = 0;
+        for (int high = page.remaining() / INDEX_ENTRY_BYTES; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (page.getInt(page.position() + middle * INDEX_ENTRY_BYTES) < parcelHash) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        page.position(page.position() + low * INDEX_ENTRY_BYTES);
+        while (page.hasRemaining() && page.getInt() == parcelHash) {
+            blockNumbers.set(page.getChar());
+        }
+    }
+
+    private Disk.Range locatePage(int pageIndex) {
+        int offset = Math.min(indexOffset + pageIndex * INDEX_PAGE_BYTES, summaryOffset);
         return new Disk.Range(fileName, offset, Math.min(INDEX_PAGE_BYTES, summaryOffset - offset));
     }
 
@@ -183,6 +200,11 @@ final class Table {
             throws IOException {
         int length = endOffset - startOffset;
         byte[] block = startOffset < 0 || length < 0 ? new byte[0] : disk.read(fileName, startOffset, length);
+        return verifyBlock(block, startOffset, length, type);
+    }
+
+    /** Returns the content of {@code block}, which was read at {@code startOffset}. */
+    private static ByteBuffer verifyBlock(byte[] block, int startOffset, int length, byte type) throws IOException {
         if (Blocks.findBlock(block, 0) != 0
                 || Blocks.getLength(block, 0) != length
                 || Blocks.getType(block, 0) != type) {
