@@ -60,6 +60,19 @@ class CostModelTest {
         assertThat(computeBatchNanos(4)).isGreaterThan(idleNanos);
     }
 
+    /** A late task is duplicated only once staying costs more than this price. */
+    @Test
+    void taskCostsMoreInABusyPool() {
+        var work = new Work(0, JOIN_NANOS);
+        fillPool(model.getJoinPool(), 4, 1, 0.1);
+        double idlePrice = model.computeTaskPrice(model.getJoinPool(), work);
+
+        fillPool(model.getJoinPool(), 4, 1, 0.9);
+
+        assertThat(idlePrice).isPositive();
+        assertThat(model.computeTaskPrice(model.getJoinPool(), work)).isGreaterThan(2 * idlePrice);
+    }
+
     @Test
     void slowAndSuspectNodesReduceTheCapacityButAreNotTypical() {
         List<NodeModel> nodes = List.of(createNode(1, 0), createNode(1, 0), createNode(1, 0), createNode(0.05, 0));
