@@ -260,3 +260,9 @@ Figures are from commit 59328c4, or with a † from commit 2774865. Both precede
   Most missed sweeps are refused because the queue cannot finish them in time.
 - **A recall** of 50.5 million rows on three two-core intake nodes took 27 to 30 s on one busy machine, and no screen missed. That is
   0.6 to 0.7 million rows for each CPU second, against a target of 1 million. [The journal](recall.md) has its method.
+
+## Power loss with 0.5.0
+
+**Question.** Do P2, P8 and P9 hold when every machine loses power at once and repeatedly, while rules change, tables are written and a group is copied?
+The last such test predates the witnesses' records, group changes, replicated decision records and tables. Killing processes on one machine keeps the page cache, so it cannot show a missing sync.
+Four machines for 16 nodes, and one for the clients of [the last check](../bugs/last-check-of-release-0.5.md), are the fewest with one replica of a group on each.
