@@ -1,0 +1,24 @@
+# The figures of release 0.5.0
+
+Every run behind [performance.md](../../docs/performance.md), on an idle virtual machine with 32 AMD EPYC cores and `cgroup` limits. No run of Shunt had a violation.
+Commits are named by subject. *Steal* is CPU seconds that the hypervisor took in the measured span, and *engine* is microseconds for each scan.
+
+## Runs before the last changes
+
+| Commit | Workload and options | Screens missed | Sweeps missed | Screen p50, p99 in ms | Steal | Other figures |
+| --- | --- | --- | --- | --- | --- | --- |
+| "Run the traced screen on a coordinator that exports spans" | `peak-cell`, seed 501 | 57% | 91% | 190, 297 | 1,389 | Void |
+| The same | `peak-cell` at 6,600 without reuse, 66 s | 1,554 of 198,451 | 900 of 6,668 | 63, 187 | 18 | Engine 883; 726 sweeps refused; the nodes used 24 cores |
+| The same | `version-skew` without `rule_delay`, 32 s | 0 of 80,229 | 0 of 952 | 19, 62 | 0.2 | 20,000 rules in 2,457 and 1,476 ms |
+| The same | `overload` without reuse, in the burst | 329 of 180,270 | 813 of 1,013 | 53, 138 | 0.2 | 26,978 rows a second, of 36,000 |
+| The same | `screens-only`, 25 s | 0 of 160,314 | | 7.3, 45 | 0.1 | Engine 205 |
+| The same | `zone-loss`, 65 s: pause at 5 s, kill at 24 s, return at 40 s | 0 of 260,197 | 0 of 6,548 | 23, 66 | 0.4 | 0.021% unconfirmed |
+| "Record the simulated repair of a zone" | `peak-cell`, seed 501 | 0 of 752,321 | 0 of 10,069 | 21, 46 | 3.4 | Engine 412 |
+| The same | `cold-sweeps`, 30 s, lags of 2 to 20 s, a cache of 0.5 MiB | 0 of 75,329 | 0 of 2,951 | 33, 72 | 0.2 | 545 CPU seconds; 4% of scores and 22% of verdicts hit |
+| The same | That without reuse | 1,149 | 160 | 41, 207 | 30 | Void; 647 CPU seconds |
+| "Send the fields of partial pins only while an epoch spreads" | `zone-loss`, seed 211, 85 s; the zone returns empty at 35 s | 225 of 340,552 | 6 of 8,354 | 22, 65 | 0.9 | All in second 60; 0.13% unconfirmed |
+| "Describe the columns of tables and the history benchmark" | `fleet-restart`, seed 402 | 2.9% from 20 s, none from 60 s | 9.4%; none | | 305 | Void |
+| The same | `crash-recovery` without reuse, seed 403 | 8,469 of 262,897 | 106 of 3,263 | 23, 252 | 0.9 | All without a catalog majority; 0.20% unconfirmed |
+| The same | `shunt bench history --cgroups` | 0 of 38,500 | | | | In the manual |
+| An unmerged build with the new scorer scheduling | `two-scorers`, seed 602, without heavy rows | 401 of 36,128 | 69 of 3,116 | 18, 198 | 1 | 400 screens within 3 s of the step |
+| An unmerged build with the cheaper load generator | `engine-overhead` at 160,000, 12 s | None | | 29, 72 | 0.1 | Engine 38 |
