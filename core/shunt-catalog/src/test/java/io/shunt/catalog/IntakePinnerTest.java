@@ -6,16 +6,22 @@ import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.pin.IntakePinner;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.SetDraining;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IntakePinnerTest {
     private static final String NODE_ID = "intake-0";
 
-    private final TestCluster cluster = new TestCluster(3, 1);
+    private final TestCluster cluster = new TestCluster(3, 2);
 
     @Test
     void countsNoReplyOfAnEarlierRound() {
@@ -48,6 +54,40 @@ class IntakePinnerTest {
         lostRequests.cancel();
         cluster.scheduler.runFor(Duration.ofSeconds(2));
         assertThat(endedRounds).containsExactly("first", "second");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1, 1", "true, 2, 3"})
+    void fetchesANewEpochFromOneReplicaUnlessThatTransferIsLost(
+            boolean losesTransfers, int minReplicaCount, int maxReplicaCount) {
+        Topology staleTopology = cluster.topologyById.get(NODE_ID);
+        cluster.nodeById.get(NODE_ID).crash();
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setSetDraining(SetDraining.newBuilder().setNodeId("rule-0").setDraining(true))
+                .build());
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        SequencedSet<String> fetchedReplicaIds = new LinkedHashSet<>();
+        cluster.network.drop((senderId, receiverId, envelope) -> {
+            if (senderId.equals(NODE_ID) && envelope.getCatalog().hasFetchTopology()) {
+                fetchedReplicaIds.add(receiverId);
+            }
+            return envelope.getCatalog().hasAnnouncement()
+                    || (losesTransfers
+                            && envelope.getCatalog().hasTopologyTransfer()
+                            && senderId.equals(fetchedReplicaIds.getFirst()));
+        });
+        SimulatedNode node = cluster.network.addNode(NODE_ID);
+        List<Long> pinnedEpochs = new ArrayList<>();
+        var subscription = new TopologySubscription(node.getContext(), _ -> {});
+        var pinner = new IntakePinner(
+                node.getContext(), subscription.getExchange(), topology -> pinnedEpochs.add(topology.getEpoch()));
+        node.start(staleTopology, subscription, pinner);
+
+        node.getLoop().execute(() -> pinner.pinTopology(() -> {}));
+        cluster.scheduler.runFor(Duration.ofMillis(300));
+
+        assertThat(pinnedEpochs).containsExactly(staleTopology.getEpoch() + 1);
+        assertThat(fetchedReplicaIds).hasSizeBetween(minReplicaCount, maxReplicaCount);
     }
 
     private Cancellable holdRepliesOf(String replicaId) {

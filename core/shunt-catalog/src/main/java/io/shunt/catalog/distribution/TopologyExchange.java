@@ -15,8 +15,11 @@ import io.shunt.protocol.wire.FetchTopology;
 import io.shunt.protocol.wire.PinReply;
 import io.shunt.protocol.wire.TopologyTransfer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -33,6 +36,10 @@ public final class TopologyExchange {
     private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+    /** An older fetch may wait for a paused sender. It is below the interval at which a pin repeats its request. */
+    private static final long MAX_SHARED_FETCH_AGE_NANOS = MILLISECONDS.toNanos(80);
+
     private static final int MAX_HELD_MESSAGE_COUNT = 256;
 
     private final EventLoop loop;
@@ -74,6 +81,10 @@ public final class TopologyExchange {
         final EncodedTopology base;
         final long startNanos;
         final Deque<HeldMessage> messages = new ArrayDeque<>();
+
+        /** Resolve the messages of other senders once this fetch has ended. */
+        final List<Runnable> deferredResolutions = new ArrayList<>();
+
         long sentNanos;
         boolean isDownloading;
 
@@ -120,6 +131,23 @@ public final class TopologyExchange {
                     position -> onResolved.accept(
                             reply.toBuilder().setPosition(position).build()));
         }
+    }
+
+    /**
+     * Like {@link #resolvePinReply}, but it first waits for a recent fetch of the same epoch from another sender. That saves the
+     * replicas most transfers when many nodes pin at once, and a paused sender delays the pin by one repeated request.
+     */
+    public void resolvePinReplyAfterOtherFetch(
+            Peer sender, PinReply reply, Topology known, Consumer<PinReply> onResolved) {
+        long epoch = reply.getPosition().getEpoch();
+        Runnable resolution = () -> resolvePinReply(sender, reply, known, onResolved);
+        fetchBySender.values().stream()
+                .filter(fetch -> epoch > known.getEpoch()
+                        && !fetchBySender.containsKey(sender)
+                        && fetch.request.getEpoch() == epoch
+                        && loop.nanoTime() - fetch.startNanos < MAX_SHARED_FETCH_AGE_NANOS)
+                .max(Comparator.comparingLong(fetch -> fetch.request.getId() - idSalt))
+                .ifPresentOrElse(fetch -> fetch.deferredResolutions.add(resolution), resolution);
     }
 
     /** Like {@link #resolveEpoch}, but the topology may be a later one that the sender knows to be committed. */
@@ -230,5 +258,6 @@ public final class TopologyExchange {
                 releaseOrHold(sender, message);
             }
         }
+        fetch.deferredResolutions.forEach(Runnable::run);
     }
 }

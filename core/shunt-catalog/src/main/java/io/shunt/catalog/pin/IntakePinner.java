@@ -91,7 +91,7 @@ public final class IntakePinner implements Component, TopologyPinner {
             CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
             if (message.hasPinReply()) {
                 QuorumPinner receiver = pinner;
-                exchange.resolvePinReply(
+                exchange.resolvePinReplyAfterOtherFetch(
                         sender, message.getPinReply(), receiver.getStablePin().topology(), reply -> {
                             if (isRunning && receiver.equals(pinner)) {
                                 receiver.onReply(sender, reply);
