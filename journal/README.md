@@ -24,6 +24,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Cold start](decisions/cold-start.md)
 - [Stalls at the first use of code](decisions/first-use-stalls.md)
 - [The cost of a topology epoch](decisions/epoch-cost.md)
+- [Pins that do not wait for an epoch](decisions/partial-pins.md)
 - [Collector pauses](decisions/collector-pauses.md)
 - [What the fixes after 0.2.0 cost](decisions/correctness-costs.md)
 - [CPU limits with cgroups](decisions/cpu-limits.md)

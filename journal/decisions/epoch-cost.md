@@ -36,7 +36,7 @@ Each row is one run with seed 124, and adds to the previous one. There were 160,
 | Completions share an epoch, and reports slow down with the changing groups | 14 | 2 | 78, 138, 164 | 0.035% | 33,800 | 10,400 | 12,400 |
 | Moves wait for the whole returning zone, and take two members at once | 12 | 2 | 78, 135, 164 | 0.032% | 30,700 | 6,100 | 10,200 |
 | Copies slow down while many run. **No gain here** | 12 | 2 | 78, 135, 164 | 0.031% | 30,700 | 10,900 | 10,300 |
-| **Not in the product:** an intake node's pin fetches from one replica instead of three. With it, a group's change does not end in time in random-fault seed 160000004 | 12 | 0 | 73, 118, 131 | 0.006% | 30,700 | 10,800 | 9,700 |
+| An intake node's pin fetches from one replica instead of three | 12 | 0 | 73, 118, 131 | 0.006% | 30,700 | 10,800 | 9,700 |
 
 The groups' shrink completes within 6 s of the loss. No message, format or quorum changed, only when and from whom a message is sent, so no model or version gate did.
 The simulated groups hold too few rows to load a node with their copies. That limit rests on the fleet's CPU figures alone, which include the compiler.
@@ -47,13 +47,46 @@ The simulated groups hold too few rows to load a node with their copies. That li
 | **Grow all groups in one change, and slow each copy** | Chosen. The total rate is bounded, and shared evenly |
 | Count a returned node once it is ready | Failed: it reports no disk space in its first probe, so half of the zone got groups a round before the rest |
 
+## Profiles of real nodes in a fleet of 758
+
+Five catalog replicas, a coordinator, an intake node and a rule worker ran as real processes with TLS, and the other 750 nodes as components in two processes, all on five cores of a busy machine. One zone was paused, killed 11 s later, and repaired.
+That gives the real nodes' CPU time, but no usable latency. There was one run before the first three changes below, and one after, without the batching.
+
+| Finding | Change | Effect |
+| --- | --- | --- |
+| At the kill, a coordinator retried 250 dead peers six times in a second, each time with a new TLS engine. That probably was the fleet's 91% | TLS starts on a connected socket, and `ReconnectPacer` limits the rate | The loop's time in the next two seconds fell from 646 to 442 ms. Before the kill it used about 90 ms a second |
+| The leader visited every group for each report, for 0.6 s in all | It does so at intervals | It vanished from the profile |
+| **Evenly paced attempts cost a follower more:** 80 instead of 20 ms a second, as each woke the loop | Attempts start in batches, at half the rate | Not measured |
+| An epoch costs a rule worker about 25 ms, half of it for the witness file | None | |
+| A joining member spends about 0.15 s compiling | Rejected, and never committed: removing a member three times in the warm-up | 143 instead of 177 ms, and none for the sources |
+
+[Partial pins](partial-pins.md) remove the wait for an epoch.
+
+The fleet's returning zone had a low cgroup weight, which probably still made each wake-up of a serving node wait for a time slice. The benchmark now marks a restarting node as `cpu.idle`.
+With that and partial pins, `zone-loss` on 32 cores with a zone that returns empty missed 225 of 340,552 screens and 6 of 8,354 sweeps, all in one second. A scaled-down copy on five saturated cores missed only in the second in which its groups grew again, when the returned nodes got their first work.
+
+## Requests starved the repairs
+
+The leader tried a change of placement once a second, and lost to any epoch in flight. An independent test (a model) saw a decommission take 46 s instead of 5 at four epochs a second.
+**Wrong guess: that the check "a change has not ended" races.** In random-fault seed 160000004, recall jobs took nine epochs a second, and delayed a group's growth until 150 ms before that check. The check is unchanged.
+`EpochTurns` now alternates the epochs between requests and placement. Rebasing a plan was not built: it would still need a moment in which the witnesses have recorded the newest epoch.
+
+## Rebuilding a replica
+
+35 million scans in tables, with TLS, 200 screens and 40 sweeps a second, on five cores of a busy machine. The newest minute was copied within 1 s, and no query missed.
+
+| Limit of an intake node | Seconds | CPU seconds of the joining node, with its share of the load |
+| --- | --- | --- |
+| None, two runs | 25 to 27 | 19, 20 |
+| 0.5 core | 45 to 47 | 23 |
+
+The target of 30 s is missed under the limit. The joining node's profile is flat: indexing the parcels 14%, writing 10%, collections 9%, and copying each page while parsing it 8%. Copying whole tables would avoid most of that, but a table can hold several groups.
+
 ## Untried
 
-- A pin that does not wait for an epoch. It still passes three nodes that each apply the epoch first, and a second with an epoch has a simulated p99 of 64 to 131 ms instead of 20.
-  Replicas could report an epoch late, as in a handover, while coordinators prefetch it. But a copy's pin writes the epoch back at once, and a member in the new epoch refuses the writes of the old one.
 - Intake nodes could pin through coordinators. All of them now ask the replicas when their groups change.
 - The real log grew by at least two entries for each epoch, probably with Ratis's entries that record the commit index. With a dead replica, each costs a round of witnesses. What a restart needs them for was not examined.
-- At 34 s, before any epoch, the kill of the paused zone took the real coordinators from 36% to 91% of a core. The cause is unknown; the clients counted 2.9 million disconnects in the run.
+- A returned zone could get some scoring and joins for a few seconds before its groups grow.
 
 ## Other runs
 

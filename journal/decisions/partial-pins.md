@@ -1,0 +1,31 @@
+# Pins that do not wait for an epoch
+
+## Problem
+
+On [the fleet](fleet-peak.md), 81% of the screens that missed during a zone's repair waited for a pin. A new epoch passed a replica and two levels of coordinators, each of which fetched and applied it before it answered.
+Proposals and the checkpoints of recall jobs take epochs too.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Replicas report an epoch late, and coordinators fetch it meanwhile | Not built. A copy's pin writes the epoch back at once, so every announcement would have to wait too, and the leader's own steps would work on an old topology |
+| A reply has a hash of the fields that screens use | Not built. A change and its revert have equal hashes, so a pin could return the revert while only a minority has it |
+| Sweeps under an earlier group configuration too | Unsafe: `models/group.pml -DUNPINNED_READ` fails. A removed member that has not heard of its removal answers without the newest scans |
+| The catalog stores the epoch of each scope's last change | Not built. It would enter the stored hashes, backups, recoveries and the audit trail |
+| **Each sender derives that epoch from consecutive topologies** | Chosen. A skipped epoch or a restart counts as a change of everything |
+
+## Why it is safe
+
+A partial pin is the coordinator's stable pin, which a majority already has, so it needs no write-back. It is given when a majority has answered the round, each with no newer rule version and no later change in the scope.
+Whatever was acknowledged or returned before the round is on a majority, and so is reported by one of those replies. That gives P3, P4, and the tokens and stations.
+For P8, a sweep's scope has the groups, so it sees the configuration of every writer. A screen may write under an earlier one, as a store under the token lease always could: `models/group.pml` lets the writer learn of a change at any time, or never.
+
+`models/pin-scope.pml` holds in 30.8 million states with three epochs, which takes minutes; `models/check` uses two. Four naive variants fail.
+400 random-fault seeds from 210,000,001 had no failure. A round that meets a new rule version and an unfetched epoch at once still waits for the fetch.
+
+## What failed
+
+The first version sent its fields in every request and reply. Those 9 bytes moved a simulated test of full coordinators from under 0.5% of missed screens to 0.58%, over its limit. They are now sent only while an epoch spreads.
+
+**The gain has no measurement by itself.** On the virtual clock, screens get their pins while a topology's transfer is held back indefinitely (`PartialPinTest`).
