@@ -75,6 +75,7 @@ were warm: their compilers took 5 to 26 ms/s in the first 6 s. Only the first se
 
 What a small run lacks is lazy connections. With over 16 coordinators, a client opened its four TLS connections at its first screen, and meanwhile sent screens to another group's coordinator. A load host does that for
 50 clients on two or three threads. `ShuntClient.connectStations` now opens them earlier, and the benchmark calls it. This cause was read from the code.
+The next run of the fleet failed about 4,000 queries for each load host instead of 28,000, and none after 10 s. It had other machines and other changes, so that gain is not this one's alone.
 
 With TLS and a warm load generator, no node loaded more than a few classes when the load began, and C2 discarded nothing. The load generator lost two methods at the first error, so it now initializes the clients' classes.
 The first second still missed up to 30% of its screens, but the event loops spent it in the run queue of four cores that they shared with the generator, so it says nothing about a fleet.
