@@ -71,3 +71,23 @@ Whether the larger AOT cache has lengthened the start on such machines is not kn
 
 The question of the third runs stands, and the changes for sweeps near capacity have only been simulated. Does the first rule change still collapse the fleet on machines that are not slow?
 What do sweeps with 50 parts miss without reuse now? A short CPU test picks out slow machines first, and they are replaced.
+
+The test did not help: the hypervisor takes its share from other machines in each run. One launch was cancelled, and all four runs are void, with 17 to 33 stolen cores. None gave a wrong answer.
+
+| Commit | Run | Screens missed | Sweeps missed | `belt` p50, ms | Note |
+| --- | --- | --- | --- | --- | --- |
+| 15fff96a | 160,000 scans/s, 110 s, seed 321 | 6.2% | 36% | 65 | One load machine lost half its CPU time, and was replaced afterwards |
+| 15fff96a | 66,000 without reuse, 66 s, seed 322 | 0.53% | 25% | 66 | |
+| 290e9aa3 | 160,000, 66 s, seed 321 | 1.8% | 17% | 49 | |
+| 15fff96a | The same | 3.6% | 15% | 46 | Another load machine lost half its CPU time. Its queries were 111,000 of the 174,472 missed screens and 1,015 sweeps. One of its timeouts came 0.56 s late (P6) |
+
+**The machines were the cause, and not the code.** The commit that had missed 0.091% missed 1.8% here. On each of the seven sound load machines, both commits missed about 9,000 queries, in the same two bursts:
+the first rule change, half a second before the slow rack, and the activation of 10,000 rules.
+
+Cold code was the wrong guess for the first burst. The compilers took 6% of a coordinator's core for two seconds, and a local run showed that the warm-up had compiled the rebase and that nothing was discarded.
+Half of the missed screens waited for [the roots of the pin tree](pin-relay.md#roots-that-are-late-together).
+
+## Fifth runs
+
+Pins now bypass late roots and do not wait for topology epochs, and join workers are balanced by their backlogs. Neither a cell nor the simulator has shown the bursts or the stalls of a zone's repair. Are they gone?
+The slow rack starts 4 s later, to tell its cost from that of the first rule change.
