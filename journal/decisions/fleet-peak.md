@@ -91,3 +91,18 @@ Half of the missed screens waited for [the roots of the pin tree](pin-relay.md#r
 
 Pins now bypass late roots and do not wait for topology epochs, and join workers are balanced by their backlogs. Neither a cell nor the simulator has shown the bursts or the stalls of a zone's repair. Are they gone?
 The slow rack starts 4 s later, to tell its cost from that of the first rule change.
+
+Commit e5c5a128. The hypervisor took 43 to 47 cores, and both runs are void. Neither gave a wrong answer.
+
+| Workload | Seed | Screens missed | Sweeps missed | `belt` p50, ms |
+| --- | --- | --- | --- | --- |
+| 160,000 scans/s, 66 s | 332 | 210,862 of 4,799,064 | 284 of 6,698 | 34 |
+| `larkspur-zones` | 331 | 2,383 of 5,996,962 | 106 of 14,948 | 33 |
+
+**The bursts are gone.** One load machine again lost half its CPU time. It had 210,209 of the failed queries, and all 121 late timeouts (P6). The other seven had 300 together, against 63,000 before, and the first rule change cost none.
+The changes landed together, so this run does not separate their gains.
+
+**The repair of a zone no longer stalls queries.** About 2,000 of those screens were two stalls of load machines. 98 of the sweeps fell in the 7 s until the groups had shrunk, and waited for intake nodes.
+Unconfirmed stores were 0.38% in the first minute, 0.11% with two zones, and 0.055% during the return.
+
+A load machine of six cores needs 3.5 of them, so it cannot lose half. The next runs have more of them.
