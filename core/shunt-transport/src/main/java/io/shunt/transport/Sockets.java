@@ -26,15 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The platform's socket implementation, and the options of every socket. */
 public final class Sockets {
-    /**
-     * Chunks have 1 MiB on a node with one core, because a host can have hundreds of those. A larger node's writes would fill several
-     * at each flush, and every further chunk is mapped, zeroed and unmapped for one use.
-     */
-    private static final int MAX_CHUNK_ORDER = Runtime.getRuntime().availableProcessors() > 1 ? 10 : 7;
-
-    /** A direct arena for each processor. */
-    static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
-            true, 1, Runtime.getRuntime().availableProcessors(), 8192, MAX_CHUNK_ORDER, 256, 64, true);
+    static final ByteBufAllocator ALLOCATOR = createAllocator(
+            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
     /** More consecutive retransmission timeouts mean that the peer is cut off. */
     private static final int MAX_ORDINARY_RETRANSMIT_COUNT = 3;
@@ -53,6 +46,16 @@ public final class Sockets {
     private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
 
     private Sockets() {}
+
+    /**
+     * Returns a pool with a direct arena for each processor. Its chunks have 1 MiB with one processor, because a host can have
+     * hundreds of such nodes, and with a small heap, which also limits direct memory. Otherwise they have 8 MiB: a busy
+     * coordinator fills several MiB in one flush, and each further chunk is mapped, zeroed and unmapped for one use.
+     */
+    static PooledByteBufAllocator createAllocator(int processorCount, long maxHeapBytes) {
+        boolean hasLargeChunks = processorCount > 1 && maxHeapBytes / processorCount >= 64 << 20;
+        return new PooledByteBufAllocator(true, 1, processorCount, 8192, hasLargeChunks ? 10 : 7, 256, 64, true);
+    }
 
     public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
