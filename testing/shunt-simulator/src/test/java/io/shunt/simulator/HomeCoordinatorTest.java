@@ -70,6 +70,15 @@ class HomeCoordinatorTest {
         assertThat(sweeps.missRate()).isLessThan(0.8);
     }
 
+    @Test
+    void sweepsBehindABacklogUseFullBatches() {
+        // The workers are 90% busy with 26,000 rows. A short batch has 4 of them.
+        Report report = simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("cost.join_us", "1000", "scans.rate_per_s", "1300"));
+
+        assertThat(report.counters().get("fragments_completed_total{operator=\"join\"}")).isLessThan(5_400);
+        assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
+    }
+
     /** At a factor of 6 the coordinators are only just full. */
     @ParameterizedTest
     @CsvSource({"6, 0", "7, 20"})

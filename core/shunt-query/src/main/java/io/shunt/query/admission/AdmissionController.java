@@ -151,6 +151,10 @@ public final class AdmissionController {
         return waitNanos + usableShare * computeCapacityNanos(horizonNanos - waitNanos, share);
     }
 
+    public boolean isOverloadLasting() {
+        return getShedShare() > LASTING_OVERLOAD_SHED_SHARE;
+    }
+
     private double getShedShare() {
         return Math.min(1, (recentShedCount + recentRemoteShedCount) / (recentQueryCount + 1));
     }
@@ -217,7 +221,7 @@ public final class AdmissionController {
 
     /** Returns the share that a new backlog can expect: what other lanes and coordinators leave, and at least its window unless they have backlogs too. */
     private double predictAvailableShare() {
-        double minShare = lane == Lane.SWEEP && getShedShare() > LASTING_OVERLOAD_SHED_SHARE
+        double minShare = lane == Lane.SWEEP && isOverloadLasting()
                 ? getMinShare()
                 : model.getWorkerShare();
         return Math.clamp(1 - model.getJoinPool().getUtilization() + usedShare, minShare, 1);
