@@ -159,9 +159,9 @@ public final class AdmissionController {
         return Math.min(1, (recentShedCount + recentRemoteShedCount) / (recentQueryCount + 1));
     }
 
-    /** Returns the share of a deadline that a newcomer may fill. In lasting overload the queue need only keep the stages busy. */
+    /** Returns the share of a deadline that a newcomer may fill. In lasting overload the queue need only keep the stages busy, which for sweeps means those of every shard. */
     private double getUsableShare() {
-        return Math.max(3 * config.stepShare, 1 - getShedShare());
+        return Math.max((lane == Lane.SWEEP ? 5 : 3) * config.stepShare, 1 - getShedShare());
     }
 
     /** Counts a query in the backlog without a check. */
