@@ -163,6 +163,18 @@ final class CoordinatorLink {
         return true;
     }
 
+    /**
+     * Returns whether this coordinator may get the hedge of a small screen now. One that has not been heard lately may be as
+     * slow as the first, so it gets a ping and one hedge, and the other hedges wait for its status.
+     */
+    boolean tryAdmitHedge(long nowNanos) {
+        if (nowNanos - heardAtNanos < 2 * Timing.MIN_SILENCE_NANOS) {
+            return true;
+        }
+        refreshStatus(Timing.MIN_SILENCE_NANOS, nowNanos);
+        return attempts.stream().noneMatch(Attempt::isRunning);
+    }
+
     void recordAnswer() {
         lostRaceCount = 0;
     }

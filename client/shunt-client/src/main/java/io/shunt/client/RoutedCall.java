@@ -431,12 +431,20 @@ abstract class RoutedCall<T> extends Call<T> {
                 return;
             }
             markSilentLinks();
-            if (isSmallScreen() && countRunningAttempts() == 1 && !link.tryAcquireHedge(attempts.getLast())) {
+            if (isSmallScreen() && !mayHedgeSmallScreen(link)) {
                 awaitHedge(nanoTime() + MAX_JITTER_NANOS / 2, /* canPostpone= */ true);
             } else if (!tryHedge()) {
                 scheduleHedge();
             }
         });
+    }
+
+    private boolean mayHedgeSmallScreen(CoordinatorLink link) {
+        if (countRunningAttempts() == 1 && !link.tryAcquireHedge(attempts.getLast())) {
+            return false;
+        }
+        CoordinatorLink target = context.getCoordinators().select(this);
+        return target == null || target.tryAdmitHedge(nanoTime());
     }
 
     /**

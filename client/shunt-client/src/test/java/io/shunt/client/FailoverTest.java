@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +166,32 @@ class FailoverTest {
 
         assertThat(futures).noneMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(cluster.countAttempts("hedge")).isBetween(1L, 10L);
+    }
+
+    @Test
+    void sendsOneHedgeToEachCoordinatorThatTurnsOutToBeFull() {
+        IntStream.range(1, 6).forEach(index -> cluster.get(index).baseLoad = 1.1f);
+
+        screenAtOnceOnPausedCoordinator();
+
+        assertThat(cluster.countAttempts("hedge")).isBetween(1L, 5L);
+    }
+
+    @Test
+    void hedgesAllScreensOnceTheSubstituteHasReportedSpareCapacity() {
+        var futures = screenAtOnceOnPausedCoordinator();
+
+        assertThat(futures).allMatch(future -> future.isDone() && !future.isCompletedExceptionally());
+    }
+
+    /** Sends 20 screens to a paused home while no other coordinator has been heard lately, and runs for 50 ms. */
+    private List<CompletableFuture<ScreenResult>> screenAtOnceOnPausedCoordinator() {
+        cluster.runFor(2_000);
+        cluster.waitFor(cluster.screen(0));
+        cluster.get(0).node.getLoop().pause();
+        var futures = IntStream.range(0, 20).mapToObj(_ -> cluster.screen(0)).toList();
+        cluster.runFor(50);
+        return futures;
     }
 
     @Test
