@@ -9,6 +9,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 
 - [Admission and shedding](decisions/admission-estimates.md)
 - [Sweeps near the join capacity](decisions/sweeps-near-capacity.md)
+- [Backlogs on shared workers](decisions/worker-backlogs.md)
 - [Separate timers for pins, batches, writes and reads](decisions/batch-timers.md)
 - [The window for short batches of screens](decisions/screen-window.md)
 - [The baseline](decisions/baseline.md)

@@ -48,3 +48,17 @@ A report of P6 violations on `screens-only` at 20,000 scans/s, on contended core
 
 - **Keeping parts off loops above a load of 0.9.** On `sweep-rate-500`, whose loops are 0.72 busy, the parts of a paused loop then had nowhere to go, and 1% of sweeps missed. Parts now avoid only a loop that sheds.
 - **Counting every lost connection as a failed attempt.** When half of the coordinators die at once, a screen's three attempts can all leave before the client has seen the disconnects.
+
+## Overload that feeds itself
+
+On the fleet, a short stall of all coordinators at the first rule change was followed by 2 s of backlog. Two amplifiers showed in the simulator.
+
+| Cause | Change | Run | Before | After |
+| --- | --- | --- | --- | --- |
+| A sweep's cost arrives some windows after its admission, so the refused share overshot into the screens | Screens are refused four windows later | Three coordinators slowed sevenfold, six seeds, after the first second: screens; sweeps missed | 74; 332 | 2; 307 |
+| The median load is 200 to 500 ms old, so clients took every unheard loop for calm, and hedged to up to three of them | An unheard loop gets a ping and one hedge, and the rest wait for its status | 14 coordinators slowed threefold for 0.6 s, one seed: hedges; screens missed | 4,248; 2,953 | 1,312; 2,138 |
+
+Without any hedge of a screen, the second run missed 1,304. The second change delays a failover by up to 8 ms: beside one oversubscribed rack, 1 of 134,470 screens missed instead of none.
+
+Two guesses were wrong. A pause of all catalog replicas for 130 ms makes every coordinator report a stall, but hiding that from callers changed nothing: 19 screens missed against 20.
+And on a small real cluster, the first rule change caused one deoptimization on a coordinator, 46 ms of compilation, and no miss.

@@ -40,3 +40,12 @@ The eight screens followed a probe that passed wrongly, because 60% of the usual
 **The first probe made a general slowdown worse,** and 0.4.0 has it. With all three coordinators of a small simulated cluster slowed sixfold, each was starved, and spent its CPU time on the probe.
 Sweeps' misses rose from 20% to 95%. The test of that case limits only the screens' misses, and passed by chance. Probing only while the median load is low gave 36%, because that median is 300 to 500 ms old
 at the onset. Waiting 500 ms before the first probe gave 23%, against 21% before all these changes, over 16 seeds.
+
+## Oversubscribed hosts
+
+Each draw of the fleet had two or three machines that lost half of their CPU time in stalls of tens of milliseconds. Their coordinators kept 30 to 50% of a core's work throughout, and every sweep waited for them.
+A stall counted fully only within 15 ms of the previous one, and the probe passed between stalls.
+
+`StallMonitor` sums the stalls of over 12 ms with a memory of a second. It has a timer of its own while it reports, so no query is needed to test the loop.
+
+Simulated: 14 coordinators at 44,800 scans/s, with one rack paused 55% of the time for 10 to 80 ms, for 6 s and two seeds. Missed screens fell from 96 to 0 of 268,303, and the sweeps' p99 from 240 to 192 ms. It has no real run by itself.

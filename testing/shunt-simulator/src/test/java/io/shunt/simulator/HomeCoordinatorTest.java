@@ -73,9 +73,11 @@ class HomeCoordinatorTest {
     @Test
     void sweepsBehindABacklogUseFullBatches() {
         // The workers are 90% busy with 26,000 rows. A short batch has 4 of them.
-        Report report = simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("cost.join_us", "1000", "scans.rate_per_s", "1300"));
+        Report report =
+                simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("cost.join_us", "1000", "scans.rate_per_s", "1300"));
 
-        assertThat(report.counters().get("fragments_completed_total{operator=\"join\"}")).isLessThan(5_400);
+        assertThat(report.counters().get("fragments_completed_total{operator=\"join\"}"))
+                .isLessThan(5_400);
         assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 

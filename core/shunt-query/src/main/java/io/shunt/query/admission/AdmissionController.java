@@ -221,9 +221,7 @@ public final class AdmissionController {
 
     /** Returns the share that a new backlog can expect: what other lanes and coordinators leave, and at least its window unless they have backlogs too. */
     private double predictAvailableShare() {
-        double minShare = lane == Lane.SWEEP && isOverloadLasting()
-                ? getMinShare()
-                : model.getWorkerShare();
+        double minShare = lane == Lane.SWEEP && isOverloadLasting() ? getMinShare() : model.getWorkerShare();
         return Math.clamp(1 - model.getJoinPool().getUtilization() + usedShare, minShare, 1);
     }
 

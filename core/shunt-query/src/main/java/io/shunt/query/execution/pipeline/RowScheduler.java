@@ -208,7 +208,12 @@ public final class RowScheduler {
         boolean isPaced = lane == Lane.SCREEN && batcher.isPaced();
         double batchNanos = isPaced
                 ? model.computeScreenBatchNanos(pool, work, batcher.getRowIntervalNanos(), maxBatchNanos)
-                : model.computeBatchNanos(pool, work, prefersLongBatches(queue) ? config.getMaxBatchNanos(head.pipeline.getTimeoutNanos()) : maxBatchNanos);
+                : model.computeBatchNanos(
+                        pool,
+                        work,
+                        prefersLongBatches(queue)
+                                ? config.getMaxBatchNanos(head.pipeline.getTimeoutNanos())
+                                : maxBatchNanos);
         double queuedNanos = pool.predictRunNanos(
                 fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
@@ -251,7 +256,8 @@ public final class RowScheduler {
      * overload every shard has such a backlog, which long batches would only move to the workers.
      */
     private boolean prefersLongBatches(RowQueue queue) {
-        return admission.predictDrainNanos(queue.getRowCount()) > config.maxBatchNanos && !admission.isOverloadLasting();
+        return admission.predictDrainNanos(queue.getRowCount()) > config.maxBatchNanos
+                && !admission.isOverloadLasting();
     }
 
     /** Returns the pending scorers of the next planned fragment. On a join worker, the last of them are fused with the join. */
