@@ -28,13 +28,17 @@ final class ArchiveSink implements FeedSink {
     private final Path directory;
     private final long maxFileBytes;
     private final Duration maxFileAge;
+    private final Duration saveInterval;
     private final FileChannel lockFile;
+    private long saveNanos = System.nanoTime();
     private long fileNumber = 1;
     private long fileBytes;
     private long fileStartNanos;
     private String cursor = "";
 
-    ArchiveSink(Path directory, long maxFileBytes, Duration maxFileAge) throws IOException {
+    /** A save takes three syncs, so there is one for each {@code saveInterval} while the consumer is behind. */
+    ArchiveSink(Path directory, long maxFileBytes, Duration maxFileAge, Duration saveInterval) throws IOException {
+        this.saveInterval = saveInterval;
         this.directory = directory;
         this.maxFileBytes = maxFileBytes;
         this.maxFileAge = maxFileAge;
@@ -91,15 +95,18 @@ final class ArchiveSink implements FeedSink {
     public PageWrite encodePage(DecisionPage page) {
         var members = new ByteArrayOutputStream();
         FeedLines.encodeParts(page, ArchiveSink::compressLines).forEach(members::writeBytes);
-        return () -> writeMembers(members.toByteArray(), page.cursor());
+        return () -> writeMembers(members.toByteArray(), page.cursor(), page.isCaughtUp());
     }
 
-    private void writeMembers(byte[] members, String newCursor) throws IOException {
+    private void writeMembers(byte[] members, String newCursor, boolean isCaughtUp) throws IOException {
         if (members.length > 0) {
             appendMembers(members);
         }
         cursor = newCursor;
-        saveState();
+        if (isCaughtUp || System.nanoTime() - saveNanos >= saveInterval.toNanos()) {
+            syncOpenFile();
+            saveState();
+        }
         if (fileBytes >= maxFileBytes || System.nanoTime() - fileStartNanos >= maxFileAge.toNanos()) {
             rotateFile();
         }
@@ -137,12 +144,13 @@ final class ArchiveSink implements FeedSink {
             Files.createFile(file);
             DurableFiles.sync(directory);
         }
-        Files.write(file, members, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+        Files.write(file, members, StandardOpenOption.APPEND);
         fileBytes += members.length;
     }
 
     private void rotateFile() throws IOException {
         if (fileBytes > 0) {
+            syncOpenFile();
             fileNumber++;
             fileBytes = 0;
             saveState();
@@ -157,7 +165,14 @@ final class ArchiveSink implements FeedSink {
         }
     }
 
+    private void syncOpenFile() throws IOException {
+        if (fileBytes > 0) {
+            DurableFiles.sync(getFile(fileNumber, OPEN_SUFFIX));
+        }
+    }
+
     private void saveState() throws IOException {
+        saveNanos = System.nanoTime();
         DurableFiles.replace(getStateFile(), fileNumber + " " + fileBytes + " " + cursor + "\n");
     }
 

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
 public final class FollowCommand implements Callable<Integer> {
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration SAVE_INTERVAL = Duration.ofMillis(250);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration STALL_WARNING_INTERVAL = Duration.ofSeconds(30);
     /** A record is in the feed within this long after its verdict, while its replicas can be reached. */
@@ -121,7 +122,11 @@ public final class FollowCommand implements Callable<Integer> {
         try (ShuntClient client = connection.createClient();
                 FeedSink sink = outputDirectory == null
                         ? new StreamSink(spec.commandLine().getOut(), cursorFile)
-                        : new ArchiveSink(outputDirectory, (long) rotateMib << 20, Duration.ofSeconds(rotateSeconds));
+                        : new ArchiveSink(
+                                outputDirectory,
+                                (long) rotateMib << 20,
+                                Duration.ofSeconds(rotateSeconds),
+                                SAVE_INTERVAL);
                 ExecutorService writeExecutor = Executors.newSingleThreadExecutor()) {
             copyFeed(client, request.withCursor(sink.findCursor()), sink, writeExecutor);
             sink.finish();

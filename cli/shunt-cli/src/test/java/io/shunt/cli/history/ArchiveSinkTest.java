@@ -46,6 +46,26 @@ class ArchiveSinkTest {
     }
 
     @Test
+    void savesThePagesOfABacklogTogether() throws IOException {
+        try (ArchiveSink sink = openSink(1 << 20)) {
+            sink.encodePage(createPage("first", /* isCaughtUp= */ false)).run();
+            sink.encodePage(createPage("second")).run();
+            sink.encodePage(createPage("unsaved", /* isCaughtUp= */ false)).run();
+        }
+
+        try (ArchiveSink sink = openSink(1)) {
+            assertThat(sink.findCursor()).isEqualTo("second");
+            sink.encodePage(createPage("rotated", /* isCaughtUp= */ false)).run();
+        }
+
+        try (ArchiveSink sink = openSink(1)) {
+            assertThat(sink.findCursor()).isEqualTo("rotated");
+        }
+        assertThat(readFile(1)).containsExactly(formatLine("first"), formatLine("second"));
+        assertThat(readFile(2)).containsExactly(formatLine("rotated"));
+    }
+
+    @Test
     void rotatesBySizeAndCompletesAnInterruptedRotation() throws IOException {
         try (ArchiveSink sink = openSink(1)) {
             sink.encodePage(createPage("first")).run();
@@ -107,16 +127,20 @@ class ArchiveSinkTest {
     }
 
     private ArchiveSink openSink(long maxFileBytes) throws IOException {
-        return new ArchiveSink(directory, maxFileBytes, Duration.ofHours(1));
+        return new ArchiveSink(directory, maxFileBytes, Duration.ofHours(1), Duration.ofHours(1));
     }
 
     private static DecisionPage createPage(String name) {
+        return createPage(name, /* isCaughtUp= */ true);
+    }
+
+    private static DecisionPage createPage(String name, boolean isCaughtUp) {
         return new DecisionPage(
                 List.of(),
                 List.of(new DecisionHistory.Gap("coordinator-0", null, null, name)),
                 name,
                 Instant.EPOCH,
-                true);
+                isCaughtUp);
     }
 
     private static String formatLine(String name) {
