@@ -10,12 +10,28 @@ public final class ScorerModel {
     private final RowCostModel costs = new RowCostModel();
 
     // A sweep can cover other scans than the screens do.
-    private double screenNeededShare;
-    private double sweepNeededShare;
-    private double neededShare;
+    private final NeededShare screenNeeds = new NeededShare();
+    private final NeededShare sweepNeeds = new NeededShare();
+    private final NeededShare allNeeds = new NeededShare();
     private long waitNanos;
     private long rowWaitNanos;
     private long unneededFailureEndNanos = Long.MIN_VALUE;
+
+    /** The moving average takes 300 rows to reach 0.9, so a long run of rows that need the scorer raises it at once. */
+    private static final class NeededShare {
+        private static final int MIN_RUN_LENGTH = 32;
+
+        private double share;
+        private long runLength;
+
+        void record(boolean isNeeded) {
+            runLength = isNeeded ? runLength + 1 : 0;
+            share = Estimates.updateShare(share, isNeeded);
+            if (runLength >= MIN_RUN_LENGTH) {
+                share = Math.max(share, runLength / (runLength + 1.0));
+            }
+        }
+    }
 
     public RowCostModel getCosts() {
         return costs;
@@ -38,21 +54,17 @@ public final class ScorerModel {
 
     /** Records whether a row needs this {@code on_demand} scorer. */
     public void recordNeed(Lane lane, boolean isNeeded) {
-        if (lane == Lane.SCREEN) {
-            screenNeededShare = Estimates.updateShare(screenNeededShare, isNeeded);
-        } else {
-            sweepNeededShare = Estimates.updateShare(sweepNeededShare, isNeeded);
-        }
-        neededShare = Estimates.updateShare(neededShare, isNeeded);
+        (lane == Lane.SCREEN ? screenNeeds : sweepNeeds).record(isNeeded);
+        allNeeds.record(isNeeded);
     }
 
     public double getNeededShare(Lane lane) {
-        return lane == Lane.SCREEN ? screenNeededShare : sweepNeededShare;
+        return (lane == Lane.SCREEN ? screenNeeds : sweepNeeds).share;
     }
 
     /** Returns the needed share of both lanes together. */
     double getNeededShare() {
-        return neededShare;
+        return allNeeds.share;
     }
 
     /** Records that the scorer ran before the join, and failed on a row that did not need it. */

@@ -17,10 +17,10 @@ record MoveCosts(double stayNanos, double moveNanos) {
 
     /**
      * A silence is expected to last as long again. A copy duplicates work only if the node is still computing, and only a scorer's
-     * call can keep it from answering meanwhile, by using up its CPU quota. That price is at most {@code maxPriceNanos}.
+     * long call can keep it from answering meanwhile, by using up its CPU quota. That price is at most {@code maxPriceNanos}.
      */
     static MoveCosts ofSilentBatch(TaskStatus task, long maxPriceNanos, long nowNanos) {
-        double scoringShare = task.getScoreWorkNanos() / Math.max(1, task.getWorkNanos());
+        double scoringShare = task.getLongCallWorkNanos() / Math.max(1, task.getWorkNanos());
         return new MoveCosts(
                 (double) task.getNode().getFailedNanos(nowNanos),
                 Math.min(scoringShare * task.estimateCopyPriceNanos(), (double) maxPriceNanos));

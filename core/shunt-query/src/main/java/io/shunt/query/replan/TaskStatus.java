@@ -46,8 +46,8 @@ public interface TaskStatus {
     /** Returns the estimated CPU time of the task's rows, which is 0 unless they were shipped. */
     double getWorkNanos();
 
-    /** Returns the part of {@link #getWorkNanos} that is scoring. */
-    double getScoreWorkNanos();
+    /** Returns the part of {@link #getWorkNanos} that is scoring, or 0 if a row's scores cost less than an exchange. */
+    double getLongCallWorkNanos();
 
     /** Returns the delay that a copy of the task would add to other queries, which is its worker time at the price of its pool. */
     double estimateCopyPriceNanos();

@@ -22,7 +22,7 @@ final class FakeTask implements Reoptimizer.Target {
     Lane lane = Lane.SCREEN;
     long deadlineNanos = 1_000 * MILLISECOND;
     long usualLatencyNanos = Long.MAX_VALUE;
-    double scoreWorkNanos;
+    double longCallWorkNanos;
     double copyPriceNanos;
     double poolPrice = 100;
     /** How much sooner a copy would finish. */
@@ -98,8 +98,8 @@ final class FakeTask implements Reoptimizer.Target {
     }
 
     @Override
-    public double getScoreWorkNanos() {
-        return scoreWorkNanos;
+    public double getLongCallWorkNanos() {
+        return longCallWorkNanos;
     }
 
     @Override

@@ -45,7 +45,7 @@ class HealthRuleTest {
     @ParameterizedTest
     @CsvSource({"40, 40", "10000, 111"})
     void toleratesTheSilenceOfAScoringNodeForThePriceOfACopyOrOneStep(long priceMillis, long toleranceMillis) {
-        task.scoreWorkNanos = task.getWorkNanos();
+        task.longCallWorkNanos = task.getWorkNanos();
         task.copyPriceNanos = priceMillis * 1e6;
         task.node.markSuspect(0);
 

@@ -194,6 +194,11 @@ public final class BatchTask extends WorkerTask {
     }
 
     @Override
+    public double getLongCallWorkNanos() {
+        return scoreWorkNanos > (double) rowCount * tracker.getConfig().exchangeCpuNanos ? scoreWorkNanos : 0;
+    }
+
+    @Override
     protected Work getWork() {
         return new Work(scoreWorkNanos, joinWorkNanos);
     }

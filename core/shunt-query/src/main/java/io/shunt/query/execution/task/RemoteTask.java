@@ -155,8 +155,8 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
-    public final double getScoreWorkNanos() {
-        return getWork().scoreNanos();
+    public double getLongCallWorkNanos() {
+        return 0;
     }
 
     /** Returns the estimated work of the shipped rows. */
