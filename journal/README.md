@@ -34,6 +34,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Replicating decision records](decisions/replicated-decisions.md)
 - [The feed's position](decisions/decision-feed.md)
 - [Tables: the format of old rows](decisions/tables.md)
+- [Columns in tables](decisions/table-columns.md)
 - [Searching the decision logs](decisions/decision-search.md)
 - [Diagnosing a node without a token](decisions/monitor-port.md)
 - [The Prometheus Java client](decisions/prometheus-client.md)

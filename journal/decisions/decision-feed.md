@@ -45,3 +45,13 @@ One run each, on three cores of a shared machine that also ran the cluster: four
 | To gzip files, in parallel | 82,000 |
 
 The replicas took 1.4 µs of CPU for each record, the coordinator 0.8 and the consumer 8.8. For 1,007 screens at about 50 a second, the lag from a result to its record over HTTP was 0.42 s at p50 and 0.57 s at p99, with no duplicate.
+
+A profile put half of the consumer's time on its main thread, which encoded and wrote each page. Reading, encoding and writing are now three stages, and decoding and encoding are parallel.
+
+| Machine | Text before, after | Gzip before, after |
+| --- | --- | --- |
+| Three busy cores, cached tables, 15 s | 170,000; 212,000 | 82,000; 78,000 |
+| 32 idle cores, uncached tables, `cgroup` limits, 10 s | 251,000 after | 97,000 after |
+
+Compression does not explain the last figure: alone, the archive encodes 370,000 records a second on three cores. It made three syncs for each page of about 4,500 records, and now makes them four times a second while it is behind.
+That cut a page's write from 4.6 to 1.7 ms on a quiet disk.

@@ -26,6 +26,10 @@ These were compared by their failure cases, and not measured.
 At first a step was only a sweep with a deadline of 60 s. Beside eight jobs, a simulated sweep of 400 ms was then shed, because admission counted the jobs' 76 s of queued rows.
 Job rows now bypass admission, and are throttled above 70% utilization. The same test then answered every sweep.
 
+## Checkpoints in a large cluster
+
+An epoch costs every member something, so the longest interval between checkpoints is now 100 ms for each member, from 10 to 60 s. A lost runner repeats at most that much work. The effect on a fleet was not measured.
+
 ## Expiry
 
 A job without `from` starts at each replica's purge watermark, as a recall does, so a fast clock hides no scan. It fails only if a watermark passes unread scans that the leader's clock had within the retention at the start.

@@ -56,4 +56,27 @@ Later runs on the same data, at a load average of 24 on the machine:
 **A recall's roofline.** Outside a node, with C2 for all code, a row takes 450 ns: reading 6%, LZ4 14%, parsing 15%, the trigram filter 17%, codes and countries 19%, and the rest for keys and the search.
 So this format allows about 2.2 million rows a CPU second, and 333 ns needs columns, or a filter for each block. Tables store rows, so the delta's filter cannot be pushed further down.
 
-**Open.** 26 MB of that heap are the digests of each second, which grow with the retention although not with the rate.
+[Columns](table-columns.md) followed from that.
+
+## The digests of each second
+
+26 MB of that heap were the digests of each second, which grow with the retention although not with the rate.
+
+| Option | Outcome |
+| --- | --- |
+| Keeping only the sums of 64 seconds, and reading the rest from a table's summary | Not built. Merges, the splitting of slices and their digests would all have to wait for the disk |
+| Packing each idle run of 64 seconds into one array (chosen) | 2.1 MiB for each day and group, from 8.6, with seven days of buckets alone in a heap. It still grows with the retention |
+
+## A station's recent rows
+
+Until a segment is compacted, a sweep of one station reads each part of 64 KiB that has one of its rows, and so its neighbors' rows too. That is at most about 128 KiB for each row that it returns, and nothing for a station without rows.
+Clustering a commit by station was not built: at 400 scans/s a commit has one or two rows, so the stations still share each page of the disk. Compacting sooner would add its CPU time to rows that a short retention never needs.
+
+## Lookups under a CPU limit
+
+With half a core for each replica and no table in the page cache, a lookup took 108 ms at p50 and 186 ms at p99 on an idle machine. It opened each table twice, once to prefetch a page and once to read it, and compared all 677 entries of the page.
+It now keeps the prefetched page, and bisects it.
+
+## Rollback
+
+`TableRollbackIT` lets a node of 0.5.0 compact segments at cluster version 5. The real 0.4.0, as the only replica, then returns every scan and record of that table. It passed before columns were added, and after.
