@@ -53,3 +53,14 @@ The variants ran in one process, in 61 alternating rounds, at a load of about 30
 | No probe of a long run unless its first or last letters are those of a listed name | 5.91, 5.04 |
 | No comparison if the field lacks two of a candidate's letters | 5.57, 5.14 |
 | Both | 5.35, 5.09 |
+
+## The last tenth
+
+An idle machine measured 5.03, 5.15 and 5.16 µs. The variants below ran in one process, in 45 to 61 alternating rounds, on a loaded machine. A round there takes 3.5 to 6.5 µs, depending on the other thread of the core.
+
+| Change | Median, against none |
+| --- | --- |
+| Four or five parts instead of three | 5 to 7% less in one run, and none in another. Rejected: a rule's size against the catalog's limit would differ between releases |
+| Collect all keys, then probe them | No gain |
+| Unroll the loop over the parts | No gain |
+| **Skip a token unless it shares one of the name's first two letters, test for a truncated name before seeking legal forms, and find ASCII marks with a table** | 8% less together. They were not measured apart |

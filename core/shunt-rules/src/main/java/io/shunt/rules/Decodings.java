@@ -14,6 +14,12 @@ final class Decodings {
     /** An ASCII text without any of these has no other decoding. {@link PhraseSearch} tests for the same characters. */
     static final String ASCII_MARKS = "&%<=?\\_";
 
+    private static final boolean[] IS_ASCII_MARK = new boolean[0x80];
+
+    static {
+        ASCII_MARKS.chars().forEach(mark -> IS_ASCII_MARK[mark] = true);
+    }
+
     /** Question marks that no letter touches are a lost run only if they can be one letter, and are no placeholder for the whole field. */
     private static final Pattern LOST_RUN = Pattern.compile("""
             (?x) (?<=\\p{L}) M++
@@ -100,7 +106,7 @@ final class Decodings {
     static boolean isPlainAscii(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character >= 0x80 || character == '?' || Escapes.isMark(character)) {
+            if (character >= IS_ASCII_MARK.length || IS_ASCII_MARK[character]) {
                 return false;
             }
         }

@@ -20,7 +20,9 @@ final class NameEdits {
     /** Returns whether {@code phrase} occurs in {@code field} after one edit. */
     static boolean containsEdited(NormalizedText field, String phrase) {
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
-            if (mayBeEdited(field, start, phrase) && isEdited(field, start, phrase)) {
+            if (sharesAnInitial(field, start, phrase)
+                    && mayBeEdited(field, start, phrase)
+                    && isEdited(field, start, phrase)) {
                 return true;
             }
         }
@@ -41,6 +43,15 @@ final class NameEdits {
             }
         }
         return false;
+    }
+
+    /** After one edit, one of the first two letters of the phrase is still one of the first two. */
+    private static boolean sharesAnInitial(NormalizedText field, int start, String phrase) {
+        char first = field.charAt(start);
+        char second = field.charAt(Math.min(findNextLetter(field, start), field.length() - 1));
+        char phraseFirst = phrase.charAt(0);
+        char phraseSecond = phrase.charAt(findNextLetter(phrase, 0));
+        return first == phraseFirst || first == phraseSecond || second == phraseFirst || second == phraseSecond;
     }
 
     /** Ignores the gaps inside the phrase and allocates nothing, because most candidates differ in more letters. */

@@ -75,6 +75,7 @@ enum NameScope {
             }
             case TRUNCATED ->
                 field.length() > 0
+                        && field.containsStartOf(phrases, start, end)
                         && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
                                         && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);

@@ -196,6 +196,16 @@ final class NormalizedText {
         return comparePhrase(start, phrases, phraseStart, phraseEnd, /* resultAtTextEnd= */ length) == length;
     }
 
+    /** Returns whether {@link #isPrefixOf} holds from any token. */
+    boolean containsStartOf(CharSequence phrases, int phraseStart, int phraseEnd) {
+        for (int start = 0; start < length; start = findTokenEnd(start) + 1) {
+            if (isPrefixOf(start, phrases, phraseStart, phraseEnd)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the number of token characters from {@code start}. */
     int countLetters(int start) {
         int count = 0;
