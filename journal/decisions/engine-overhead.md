@@ -138,3 +138,48 @@ An intake node got 36 writes a second, at about 940 µs each with its reads and 
 | The fourth replica of a group gets its writes every 200 ms | 80 µs, for a p99 that is 2 ms higher, because a write then waits for the slowest of three. Reads would have to avoid that replica |
 | A relayed pin leaves earlier by the time that a round takes | At 160,000 scans/s, 3.6 ms of a pin's 20, but under 2 ms of a screen's, whose join takes as long |
 | Sweeps share the screens' pin rounds | 15 µs on `peak-cell`, and almost nothing behind relays |
+
+## A valid run, and the intake nodes' commits
+
+Unless stated otherwise, these are single runs of one group, one coordinator and one rule worker on five cores of a machine with a load average of 30 to 80.
+Costs are each thread's scheduler time over 8 s, in µs for each scan.
+
+**The load generator** took 41 µs at 30,000 scans/s, and takes 19 at 55,000. The higher rate explains a part of the loops' gain.
+
+| Change | Gain by itself |
+| --- | --- |
+| The cache of predicted rows is an array of longs. It had kept ten objects alive for each of 262,144 scans | The collector: 9.9 to 0.2. The history threads: 9.7 to 6.5 |
+| A client above 8,000 scans/s wakes at most every 0.5 ms, and Zipf draws start from a table | The loops: 20.8 to 11.7 |
+
+With only these, `engine-overhead` at 160,000 scans/s on the idle 32-core machine missed nothing, at a send lag of 6.5 ms at p99.9. The generator took 24 µs and the cluster 37.9: 18.1 on coordinators, 12.7 on intake nodes and 6.0 on rule workers.
+
+| Change in the engine | Gain by itself |
+| --- | --- |
+| A full row of decisions waits for the pending write. It had flushed the writer each 128 KiB, and so up to tripled the commits | At 55,000 scans/s: 288 to 202 write packets a second, and intake nodes from 7.5 to 6.0. The second run also had the lower compiler thresholds below |
+| A frame that spans reads is collected in one array, from which a storage message is parsed without a copy. Writes stay below the size of a large frame, and a node with several cores has pool chunks of 8 MiB | Growing Netty's buffer, mapping chunks and copying the rows were about 8% of an intake node's samples, and the new path has about 3% |
+
+Not kept: **compiler thresholds of 180 calls on nodes with several cores.** The intake nodes' C2 took 3.6 µs with and without them. Its log shows no repeated compilation, only 8 further methods a second after 45 s.
+
+### Less code for each message
+
+In the profile of a small fleet at 800 scans/s, these were the removable shares. Each is below the noise of a run.
+
+| Removed | Share before |
+| --- | --- |
+| Calls to up to 17 components for each message; a node now calls those of its kind | 1.5 to 3% of each role |
+| The layers of `FileChannel` for small writes, and counting registrations for each acknowledgement | 5% and 1.6% of an intake node |
+| Streams, copies of scorer sets and arrays of arrays for each task | 8% of a rule worker |
+| Streams in each tick | 2.5% of a coordinator |
+
+**One pair of whole runs could not show the gain.** The second lost more time to the host, and every role took longer: the unchanged catalog by 9%, rule workers by 9%, the coordinator by 7% and intake nodes by 4%.
+
+Ideas that the profiles or arithmetic ruled out:
+
+| Idea | Why it was not built |
+| --- | --- |
+| Removing single capturing lambdas | All of them are 3 to 5% of a role, and most of that is the first call into the JVM after a wake-up, which the next lambda would pay |
+| Reads' replies share the packet of the write's acknowledgement | At most 5% of an intake node, less a timer for each commit, without which a slow disk would hold the reads |
+| A commit on the event loop while the disk is fast | One stall of a disk that replicas share would stop all their reads and scoring |
+| A lazy fourth replica | It saves a quarter of the commits for 3 to 5 ms at p99, which a longer interval nearly does too |
+
+So the fleet's 450 µs and `engine-overhead`'s 15 µs remain out of reach: in that small fleet the kernel has 26 to 39% of each role, and no Java method has over 1%.

@@ -71,3 +71,7 @@ Shunt's run at 5,000 also showed a defect: its intake nodes were idle while the 
 - The first client passed unresolved addresses to a bootstrap that has no resolver, and so never connected. The benchmark retried the first rule version, the retry
   was acknowledged at once as version 2, and every screen timed out with no error.
 - Flink's `FutureCompletingBlockingQueue` allocates its whole capacity, so `Integer.MAX_VALUE` does not make it unbounded.
+
+A later layout of the same 4.2 cores gave the workers more: four rule workers of 0.8 cores that also score, four intake nodes of 0.1, a coordinator of 0.45 and a catalog replica of 0.15. The engine then took 188 µs for each scan instead of 254.
+At 5,200 scans/s it missed 1.6% of the screens, with the highest latencies in the first two seconds, while the host stole 0.3 cores. With 0.05 cores the catalog replica stalled the pins at a rule change.
+**Flink still wins:** even with every quota full, that cost allows about 6,100 scans/s.
