@@ -71,6 +71,8 @@ Scaled to five shared cores, with real processes, reuse off, 30 s and one run ea
 | `version-skew` | 0 of 11,218, 23 of 877; 66 s | 0, 24; 74 s |
 | `fanout-tail` | 0 of 4,398, 0 of 2,140; 56 s | 0, 0; 62 s |
 
+The later work on real processes is in [Backlogs on shared workers](worker-backlogs.md).
+
 ## Untried
 
 - All shards shedding the same sweep. Each now chooses its own largest part.
