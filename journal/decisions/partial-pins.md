@@ -29,3 +29,5 @@ For P8, a sweep's scope has the groups, so it sees the configuration of every wr
 The first version sent its fields in every request and reply. Those 9 bytes moved a simulated test of full coordinators from under 0.5% of missed screens to 0.58%, over its limit. They are now sent only while an epoch spreads.
 
 **The gain has no measurement by itself.** On the virtual clock, screens get their pins while a topology's transfer is held back indefinitely (`PartialPinTest`).
+Together with the [other changes](epoch-cost.md) and faster starts, `larkspur-zones` on 805 real nodes went from 7.4% to 0.040% of missed screens, and from 31% to 0.71% of sweeps. The screens that waited for a pin fell from 361,230 to 94.
+Both runs are void, and used other machines. 98 of the 106 missed sweeps fell between the zone's loss and the end of the groups' shrink.
