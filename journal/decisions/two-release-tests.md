@@ -53,4 +53,6 @@ Each row is one run. No run violated a promise. The first two upgraded 0.4.0, sh
   benchmark used up its attempts while a killed node was starting; it now pauses between them.
 - Between the two releases, with C2 and five catalog replicas, 14 nodes on four shared cores got 400 scans/s and the random faults for 330 s. No sweep of 4,978 missed. The upgrade missed 23 of 26,171 screens,
   when two rule workers paused while the third restarted. The rollback missed none of 29,279, and the first half of the second upgrade 2 of 10,935, in a coordinator's pause. No first batch missed any.
+- At full size on 32 cores, in five racks, the three phases between the two releases took 215, 210 and 192 s. Of 2,707,209 queries, 3,302 failed, which includes the cold load generator's first seconds.
+  A time limit ended that run while it checked the histories, so **its answers were not checked, and its misses have no phase or cause.**
 - Five racks make each batch a fifth of the fleet instead of a twentieth. A batch took 41 s, so 805 nodes in 20 batches would take 14 minutes.
