@@ -37,6 +37,9 @@ The hottest of 8,000 streams alone has the load of one of 50 shards. Such a shar
 | Its screens missed | 329 | 1,996, all in the burst's first second and mostly waiting for a pin. The cause is not known |
 | `peak-cell` at 6,600: sweeps missed | 13.5% in 66 s | 7.5% in 45 s |
 
+A second run of `overload` answered 80%, and again missed 1,644 screens in the burst's first second, where the one earlier run had missed 34. **That may be a regression,** from these changes or from others of the same time.
+The simulator does not show it. Nor did two such steps on 13 real processes, although that run, on a crowded machine, missed 760 screens four seconds after the second step. The last two changes of the table have no full-size run.
+
 The simulator misses no sweep of that cell. The real nodes leave only 3 to 5 of the machine's 32 processors idle, and most seconds with missed sweeps also miss screens, so the host is the likely limit.
 Three workers on five otherwise idle cores used 100% of their quota in overload, 7% of it in the engine: 345 µs for each batch of eight rows.
 
