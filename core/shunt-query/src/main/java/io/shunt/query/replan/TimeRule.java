@@ -65,9 +65,10 @@ public final class TimeRule implements ReplanRule {
      */
     private long computeValidNanos(TaskStatus task, long nowNanos) {
         long availableNanos = task.getElapsedNanos(nowNanos) + task.getSlackNanos(nowNanos);
-        return Math.max(
-                Math.min(task.getUsualCopyNanos(), Math.max(task.getMeanCopyNanos(), availableNanos / 2)),
-                2 * config.getStepNanos(availableNanos));
+        long usualNanos = Math.min(task.getUsualCopyNanos(), Math.max(task.getMeanCopyNanos(), availableNanos / 2));
+        // In a busy pool most late tasks only queue, as their copies would.
+        double utilization = task.getNode().getLoad().getUtilization();
+        return Math.max((long) ((1 + utilization * utilization) * usualNanos), 2 * config.getStepNanos(availableNanos));
     }
 
     /** Idle time is cheap, so the share of duplicates rises as the price falls. */

@@ -1,5 +1,6 @@
 package io.shunt.query.replan;
 
+import io.shunt.protocol.wire.WorkerLoad;
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +73,16 @@ class TimeRuleTest {
         }
 
         assertThat((double) duplicateCount).isCloseTo(5 * CONFIG.duplicateBudget * TASK_COUNT, within(2.0));
+    }
+
+    @Test
+    void waitsLongerBeforeItDuplicatesTheTaskOfABusyNode() {
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.getNode().recordLoad(WorkerLoad.newBuilder().setUtilization(1).build(), 0, 0);
+
+        assertThat(task.applyRule(rule, LATE_NANOS)).isEmpty();
+        task.usualLatencyNanos = LATE_NANOS / 2 - 1;
+        assertThat(task.applyRule(rule, LATE_NANOS)).containsExactly(Trigger.TIME);
     }
 
     @Test
