@@ -65,6 +65,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Independent check of the promises](decisions/promise-check.md)
 - [The second query engine](decisions/query-engine.md)
 - [A physical plan, and `on_demand` scorers](decisions/physical-plan.md)
+- [Moving a task by cost](decisions/move-costs.md)
 - [Ratis 3.3.1 against the Raft paper](decisions/ratis-review.md)
 - [Real machines](decisions/real-machines.md)
 - [Recall](decisions/recall.md)
@@ -95,6 +96,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [One scan ended every worker (K22)](decisions/scorer-processes.md)
 - [Sealed scorer files, and processes for each scorer (K71)](decisions/sealed-scorer-files.md)
 - [Batches and a declared concurrency for scorers](decisions/scorer-batches.md)
+- [A scorer of 5 ms in child processes](decisions/costly-scorers.md)
 - [Shared health, and why screens miss with 320 clients](decisions/shared-health.md)
 - [Simulator and checker](decisions/simulator.md)
 - [The old engine under a real site's load](decisions/site-baseline.md)

@@ -28,7 +28,7 @@ About 40 ordinary screens a second had a deadline of 500 ms. Each figure is one 
 
 **Cost.** One more idle JVM for each worker and version of the scorers, with its own copy of the model. A task grows by about 5 bytes for each query.
 
-**What remains.** `ScorerSandboxTest` has each as an expected failure.
+**What remains.** `ScorerSandboxTest` has the first two as expected failures. The third [has been fixed](../decisions/scorer-batches.md#which-known-issues-can-be-avoided).
 
 - The harmful query itself still times out. A row is blamed only after it has run alone on two workers, so 300 rows need 600 process starts. Fewer would blame sound rows.
   On the virtual clock, with starts of 1 s and a deadline of 10 s, 300 rows that spin or hang without a lock are listed, and 1,000 time out.

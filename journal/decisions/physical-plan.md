@@ -32,7 +32,7 @@ changed rules, but an unchanged shadow rule had seen the scores that the joined 
 Sending each shadow rule's scorer with the match would have repaired only the removals. A recall's first join now sees no `on_demand` score, and reports the demand. The coordinator translates that,
 and rows that need a score are joined again with exactly the result's scores. A recall thereby loses `score_first`, which costs a second join for the rows that need a score.
 
-**Task moves** keep their tuned rules. `TimeRule` already compared the time so far with the usual latency at a price, and now reports both. A lost or refused task has no alternative of staying.
+**Task moves** first kept their tuned rules, and [are now costed](move-costs.md).
 
 ## What failed
 
@@ -72,14 +72,16 @@ which is 89.8%, 93.3% and 96.1%. Up to 3% of the misses were timeouts, and the r
 | `peak-cell` with reuse, first 12 s | 33.0, 32.2 | 56.6, 60.0 |
 
 **Both again on the engine of 0.5.0,** one run of 10 s each. With the empty scorer, the workers used 5.4 µs for each of 486,000 rows, and 4.4 µs without the child process.
+In a later run at 62,000 rows/s, the child processes and the threads that talk to them took 1.7 µs a row.
 Three workers of one core, with a capacity of 6,400 scans/s for the waiting scorer, missed none of 6,236 screens at 5,000 scans/s. At 12,800 they answered 6,155 scans/s, and refused the rest.
 
 **`real-scorers` on 32 idle cores,** with `cgroup` limits, a warm-up of 20 s, and its three timed faults moved into a run of 30 s. Seeds 71 to 73 alternated with 0.3.0, whose first run was void with 158 s stolen.
-Neither missed a query without a poison row. The sweep p50 was 117 to 122 ms against 93 and 94, and a scan took 3,301 to 3,350 µs against 3,064 and 3,103, with 7% more rows checked. The cause of the longer sweeps is not established.
+Neither missed a query without a poison row. The sweep p50 was 117 to 122 ms against 93 and 94, and a scan took 3,301 to 3,350 µs against 3,064 and 3,103, with 7% more rows checked. The cause is that [first reads wait for the next write](batch-timers.md), and a sweep for the latest of ten coordinators.
+Simulated without that wait, on two seeds of 5 s, the sweep p50 fell from 91 to 70 ms, and the cluster used 4% more CPU time, which is 13% more of the engine's. Neither missed a query, so the wait stays.
 
 **Both scorers in child processes under CPU limits miss the standard rates.** One such run had 20 intake nodes, 30 join workers, 1,000 scans/s and 10 sweeps a second. It missed nothing while 0.1% needed the second scorer,
 and then 901 screens and 118 sweeps in 15 s. The simulator, which has no child processes, missed 0.08% of all screens. Eight workers on four cores, without faults, missed 1.5% and 1.3%.
-In their traces, a task of 0.2 ms took 50 to 165 ms on an intake node of 0.25 cores. A batch passes five threads, and each probably waits for the next period of the quota. Fewer hand-offs were not tried.
+In their traces, a task of 0.2 ms took 50 to 165 ms on an intake node of 0.25 cores. A batch passes five threads, and each probably waits for the next period of the quota. That guess was wrong: [the cause was process starts](costly-scorers.md).
 
 | Change | Result |
 | --- | --- |

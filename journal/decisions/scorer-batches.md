@@ -31,13 +31,27 @@ On the virtual clock, with eight workers of one core, screens of four scans and 
 2. Calls that queued for the hidden pool became overdue, and each was retried on two more workers. The threshold now follows the 90th percentile of the wait, not its mean.
 3. Small batches were limited to 64 for each core, all of which could queue inside the pool. They are limited to 16.
 
-An undeclared pool remains worse than a declared one. A limit that follows the latency was not built, because it would be another guess.
+## A limit that follows the latency
 
-## What remains
+Calls that queue for a pool look like a service that has become slower, and the right responses are opposite. `ConcurrencyLimit` tells them apart within the last 128 calls: it sets a limit only if the fastest call that started
+beside many others took longer than the slowest that started beside few. A stored baseline latency was rejected, because a slower service would shrink the limit until that baseline was measured again.
 
-`BLOCKED_CALL_LAG_NANOS` stays. After a stall it selects which calls are suspected; suspecting all of them would send every sound row in the process to isolation.
-That was tried: `answersOtherQueriesWhileOneQueryHarmsEverySharedProcess` then fails. The protocol tells when each call started, and not which one holds a lock.
-Suspecting only the first call passes on the virtual clock, where racing calls start at the same instant, but on real threads the first to start need not win the lock.
+On the virtual clock, with eight workers and waits of 30 ms, in scans answered each second:
+
+| Pool | Offered | Declared | Undeclared |
+| --- | --- | --- | --- |
+| 1 | 200 | 200 | 196 |
+| 4 | 700; 900; 2,100 | 700; 900; 1,088 | 700; 900; 1,092 |
+| 2; 6; 8; 16 | 400; 1,200; 1,600; 3,200 | All | All |
+
+It was not run on real processes. A scorer that waits on only some rows gets no limit, because its fastest calls never queue.
+
+## Which call has stalled a process
+
+Calls that started within 2 ms of the first were suspected. Suspecting all would send every sound row to isolation, which `answersOtherQueriesWhileOneQueryHarmsEverySharedProcess` rules out.
+The process now asks its JVM who owns the lock for which a call waits. A semaphore or a native lock names no owner, so the oldest call and those that compute are suspected then. If that is wrong, the harmful row stalls the standby too.
+
+The change exposed an older fault in `neverBlamesAHealthyRowAmongRandomBadOnes`. A worker that had scored no row blamed the made-up control row for another row's stall, and never tested its scorer again. That row now counts only if it was the only overdue call.
 
 ## Which known issues can be avoided
 
@@ -48,7 +62,7 @@ These are arguments, not measurements.
   Rows that hang with a lock held need a new process each in the same way. Rows that only spin need no start, but each must run until it is overdue, so their number is bounded by the deadline too. Shunt's constant is not the lowest possible.
 - **Several harmful queries within one start: unavoidable.** A worker cannot know that a query is harmful before it has run one of its rows. With *k* standbys, *k* + 1 such queries end them all. Keeping one process for proven queries fails, because a screen is new.
   Each further standby only raises *k*, for a copy of the model.
-- **A sound row at a crash: avoidable only with memory.** After a crash, the rows that were running cannot be told apart without running one again, in a process that may die. An idle isolated process would spare the first such row its wait, for a third JVM for each scorer and version.
-- **An undeclared pool: avoidable, and open.** From outside, calls that queue for a pool look like a service that has become slower, and the right responses are opposite. Only lowering the concurrency and watching the throughput tells them apart. Such a controller was not built.
+- **A sound row at a crash: fixed.** After a crash, the rows that were running cannot be told apart without running one again, in a process that may die. A started spare would cost a third JVM for each scorer and version.
+  Another worker's standby becomes the isolated process instead, at most once a minute. That worker refuses the row's query until it has a standby again, and lends none while the query has a running row there.
 
-**Test.** `BatchScorerTest`, `BlockingScorerTest`, `ScorerExecutorTest` and `ProcessSandboxTest`.
+**Test.** `BatchScorerTest`, `BlockingScorerTest`, `ScorerExecutorTest`, `ConcurrencyLimitTest`, `StalledProcessTest` and `ProcessSandboxTest`.

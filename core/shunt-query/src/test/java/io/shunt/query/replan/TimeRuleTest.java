@@ -1,11 +1,11 @@
 package io.shunt.query.replan;
 
-import io.shunt.protocol.wire.WorkerLoad;
 import static io.shunt.query.Fixtures.CONFIG;
 import static io.shunt.query.Fixtures.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
