@@ -50,6 +50,7 @@ Beyond capacity, screens come first. Simulated with 27 workers, `--reuse off` an
 - The simulator was no guide to heavy rows: there, a long call stalls its worker's event loop, so no call becomes overdue.
 - Learning a scorer's cost from the median of its first five rows changed the batches of `SharedBatchTest`, and had no measured gain. It was dropped.
 
-**What remains.** The step at full size.
+**What remains.** At full size, a third of the screens miss in the two seconds after the step, and the cause is not established. The simulator and eight real workers miss almost none there.
+The faster needed share was not run on real processes. Another candidate is that 70 idle processes compile their batch path at once, out of their workers' quotas; a warm-up at their start is untested.
 
 **Test.** `StalledProcessTest`, `ProcessSandboxTest`, `OnDemandScorerTest`, `OptimizerTest` and `ScorerModelTest`.
