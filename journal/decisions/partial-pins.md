@@ -22,7 +22,8 @@ Whatever was acknowledged or returned before the round is on a majority, and so 
 For P8, a sweep's scope has the groups, so it sees the configuration of every writer. A screen may write under an earlier one, as a store under the token lease always could: `models/group.pml` lets the writer learn of a change at any time, or never.
 
 `models/pin-scope.pml` holds in 30.8 million states with three epochs, which takes minutes; `models/check` uses two. Four naive variants fail.
-400 random-fault seeds from 210,000,001 had no failure. A round that meets a new rule version and an unfetched epoch at once still waits for the fetch.
+Of 700 random-fault seeds from 210,000,001, only 210000618 failed: an injected scorer error ended a recall job, as documented, and `RecallDriver.awaitJobs` does not allow for that. The driver is unchanged.
+A round that meets a new rule version and an unfetched epoch at once still waits for the fetch.
 
 ## What failed
 

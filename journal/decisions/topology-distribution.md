@@ -29,6 +29,9 @@ One simulated run of 10 s, with calibrated costs and reuse, had no violation:
 
 That is too few sweeps to show a rate of 0.01%. The run took 631 s in a heap of 40 GiB; 12 GiB did not suffice for its report.
 
+With [partial pins](partial-pins.md), a simulated run of 8 s at a tenth of the scans, with 400 clients and seed 213, missed none of 63,910 screens and 809 sweeps, and had no violation. It took 498 s in 11 GiB, and its import was not timed.
+A run at a quarter of the scans did not end in 15 minutes in that heap, and the full load was not repeated.
+
 ## Options
 
 | Option | Assessment |
