@@ -54,4 +54,4 @@ A profile put half of the consumer's time on its main thread, which encoded and 
 | 32 idle cores, uncached tables, `cgroup` limits, 10 s | 251,000 after | 97,000 after |
 
 Compression does not explain the last figure: alone, the archive encodes 370,000 records a second on three cores. It made three syncs for each page of about 4,500 records, and now makes them four times a second while it is behind.
-That cut a page's write from 4.6 to 1.7 ms on a quiet disk.
+That cut a page's write from 4.6 to 1.7 ms on a quiet disk. It was not measured again on the idle machine, so the syncs are only the likely cause. Beside screens on three busy cores, two runs gave 97,000 and 44,000 as text, and 86,000 and 77,000 to gzip files.

@@ -45,7 +45,7 @@ The first job of a process also pays 5 to 6 CPU seconds in all for compilation, 
 **Wrong guess: a lookup is cheaper than parsing.** There are about 100,000 HS codes, so the memo missed the core's cache three times for each, and took a third of the profile. It now holds only irregular codes and text that is not ASCII.
 
 On an idle machine, with 100 million scans that the page cache lacked and `cgroup` limits, the first job read **2.45 million** rows a CPU second for 20 rules, and 0.95 million for 20,000. That is still short of the target.
-No screen of 38,500 missed in that run. On three busy cores, the same run gave 2.12 and 0.84 million, and no miss of 46,500. A small run there without limits and with a short warm-up missed 23 of 2,984 screens beside its first job.
+No screen of 38,500 missed in that run. On three busy cores, the same run gave 2.12 and 0.84 million, and no miss of 46,500. A repeat there gave 1.84 and 0.72 million, and missed 13 of 31,858 screens beside the first job; those were not traced. A small run there without limits and with a short warm-up missed 23 of 2,984 screens beside its first job.
 
 The last profile had the event loop at 20%, the trigram filter at 16%, LZ4 and reading at 8% each, and the compiler at 7%. Untried: larger slices, which would halve the first but discard more at the end of a step; one pass of the trigram filter
 over a whole dictionary; adjacent blocks in one read; and sending a large delta once instead of with each slice.

@@ -75,7 +75,7 @@ Clustering a commit by station was not built: at 400 scans/s a commit has one or
 ## Lookups under a CPU limit
 
 With half a core for each replica and no table in the page cache, a lookup took 108 ms at p50 and 186 ms at p99 on an idle machine. It opened each table twice, once to prefetch a page and once to read it, and compared all 677 entries of the page.
-It now keeps the prefetched page, and bisects it.
+It now keeps the prefetched page, and bisects it. On three busy cores, one run each, p50 fell from 106 to 73 ms, and p99 from 194 to 186 ms. The time still grows with the number of tables.
 
 ## Rollback
 
