@@ -22,3 +22,19 @@ Commits are named by subject. *Steal* is CPU seconds that the hypervisor took in
 | The same | `shunt bench history --cgroups` | 0 of 38,500 | | | | In the manual |
 | An unmerged build with the new scorer scheduling | `two-scorers`, seed 602, without heavy rows | 401 of 36,128 | 69 of 3,116 | 18, 198 | 1 | 400 screens within 3 s of the step |
 | An unmerged build with the cheaper load generator | `engine-overhead` at 160,000, 12 s | None | | 29, 72 | 0.1 | Engine 38 |
+| An earlier such build | `two-scorers` | 516 of 36,045 | 200 of 3,040 | 28, 209 | 1 | Before it: 5,636 and 1,388 |
+| "Summarize every target at the top of the performance page" | `upgrade` from 0.4.0, seed 401, 640 s | 3,302 of 2,707,209 queries | | | | No report: a timeout of 880 s ended the check |
+| The same | `overload` without reuse, seed 511, in the burst | 1,647 of 179,327 | 755 of 1,007 | 44, 172 | 0.2 | 1,644 in the burst's first second; 28,972 rows a second |
+
+## Final runs
+
+These have 20 s of warm-up. Each run's check overlapped the start of the next one's nodes.
+
+| Commit | Workload and options | Screens missed | Sweeps missed | Screen p50, p99 in ms | Steal | Other figures |
+| --- | --- | --- | --- | --- | --- | --- |
+| "Record the fleet's run with partial pins" | `peak-cell`, seed 701 | 1,221 of 753,406 | 46 of 10,030 | 21, 68 | 18 | All in second 0; engine 402 |
+| The same | Seed 702 | 0 of 751,623 | 0 of 9,934 | 21, 46 | 0.9 | Engine 376 |
+| The same | Seed 703 | 4 of 751,971 | 0 of 10,026 | 21, 54 | 0.7 | At the change of 10,000 rules; engine 380 |
+| The same | At 6,600 without reuse, seed 704, 45 s | | At least 318 of 4,574 | | 2.4 | The rest of the output was lost; engine 852 |
+| The same | At 6,000 | 7,194 of 117,062 | 1,791 of 4,574 | 98, 246 | 163 | Void |
+| The same | At 5,000 | 7,588 of 97,304 | 1,358 of 4,574 | 95, 260 | 189 | Void |
