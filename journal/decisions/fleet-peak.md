@@ -106,3 +106,7 @@ The changes landed together, so this run does not separate their gains.
 Unconfirmed stores were 0.38% in the first minute, 0.11% with two zones, and 0.055% during the return.
 
 A load machine of six cores needs 3.5 of them, so it cannot lose half. The next runs have more of them.
+
+## Sixth runs
+
+What does the release's code miss at 160,000 scans/s with crashes and a scorer activation, without a zone, at 66,000 without reuse, and at 40,000, when no load machine is near its capacity? These runs have 14 load machines.
