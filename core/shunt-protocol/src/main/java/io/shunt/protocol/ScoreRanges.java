@@ -1,13 +1,14 @@
 package io.shunt.protocol;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * The scores for which one join has the same match. A join only compares scores with thresholds, so all scores that compare
  * alike give its result.
  *
- * @param ranges at most one for each scorer. A scorer without a range may have any score
+ * @param ranges at most one for each scorer, by scorer index. A scorer without a range may have any score
  */
 public record ScoreRanges(List<Range> ranges) {
     public static final ScoreRanges UNBOUNDED = new ScoreRanges(List.of());
@@ -50,6 +51,7 @@ public record ScoreRanges(List<Range> ranges) {
         if (newRanges == null) {
             newRanges = new ArrayList<>(ranges);
             newRanges.add(new Range(scorerIndex, minScore, maxScore));
+            newRanges.sort(Comparator.comparingInt(Range::scorerIndex));
         }
         return new ScoreRanges(List.copyOf(newRanges));
     }
