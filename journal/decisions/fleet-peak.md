@@ -110,3 +110,16 @@ A load machine of six cores needs 3.5 of them, so it cannot lose half. The next 
 ## Sixth runs
 
 What does the release's code miss at 160,000 scans/s with crashes and a scorer activation, without a zone, at 66,000 without reuse, and at 40,000, when no load machine is near its capacity? These runs have 14 load machines.
+
+The hypervisor took 60 to 77 cores, up to 4.7 of one machine's 8, and the round trip was 3 ms. All three runs are void.
+
+| Commit | Workload | Seed | Screens missed | Sweeps missed | `belt` p50, ms | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1f5198b2 | 160,000 scans/s, 110 s | 341 | 5.7% | 61% | 80 | None |
+| 1f5198b2 | `larkspur-zones` | 342 | 1.05%, of which three quarters waited for a pin | 6.0% | 48 | One late timeout (P6) in the first 0.2 s of the warm-up |
+| e5c5a128 | 160,000 scans/s, 66 s | 345 | About 9% of all queries, by the load machines' logs | | | Not checked |
+
+The last run repeats the commit that had done well an hour before, so the machines explain the first. No such control exists for the zones. The runs without reuse and at 40,000 were dropped, because they would have been void too.
+
+**On such machines the fleet stays in a worse state than the lost CPU time explains.** Coordinators used 50% of a core instead of 33%, and the verdict hit rate fell from 75% to 33%, so join workers stayed near their limit.
+Failed sweeps lower that rate, and screens that are hedged to a substitute are joined twice and cached away from their home. Neither share was measured.

@@ -64,3 +64,5 @@ An idle machine measured 5.03, 5.15 and 5.16 µs. The variants below ran in one 
 | Collect all keys, then probe them | No gain |
 | Unroll the loop over the parts | No gain |
 | **Skip a token unless it shares one of the name's first two letters, test for a truncated name before seeking legal forms, and find ASCII marks with a table** | 8% less together. They were not measured apart |
+
+The idle machine then measured 4.66, 4.74 and 4.89 µs.
