@@ -266,3 +266,17 @@ Figures are from commit 59328c4, or with a † from commit 2774865. Both precede
 **Question.** Do P2, P8 and P9 hold when every machine loses power at once and repeatedly, while rules change, tables are written and a group is copied?
 The last such test predates the witnesses' records, group changes, replicated decision records and tables. Killing processes on one machine keeps the page cache, so it cannot show a missing sync.
 Four machines for 16 nodes, and one for the clients of [the last check](../bugs/last-check-of-release-0.5.md), are the fewest with one replica of a group on each.
+
+**Result.** Commit "Reject most fuzzy and truncated candidates sooner", with TLS, and each machine capped at 100 Mbit/s and 1,500 disk operations a second so that copies and syncs take longer.
+The cluster first stored 900,000 scans that were old enough for tables. Clients then sent about 300 scans/s, sweeps, recalls, jobs, proposals and two or three rule changes a second.
+
+| Power lost at, s | State | Queries were answered again after |
+| --- | --- | --- |
+| 8 | A decommission's copy had just started | 9.1 s |
+| 61 | Another had 406,000 rows left | 8.3 s |
+| 74 | The same copy had 322,000 rows left, 5 s after queries had resumed | 8.6 s |
+| 119 | No copy | 8.3 s |
+
+- The checker found no violation in 3,856 results with 497,826 rows. Sweeps afterwards had all 934,562 confirmed scans, the catalog had all 291 acknowledged changes, and both decommissions ended by themselves.
+- The feed had the records of 253,526 delivered verdicts, and lacked 62. Those were from the last 0.13 s before a loss, and each was inside a reported gap, as P9 allows.
+- An earlier run with five losses has no result: a bug in the harness ended it before it had saved its record.
