@@ -49,6 +49,17 @@ The commits range from "Run the traced screen on a coordinator that exports span
 - After each restore, the schedule in the backup was applied. Those that were rejected, approved or proposed after the backup were conflicted, and none was applied.
 - A node of 0.4.0 that was started during the finalization exited if the finalization had committed.
 
+## Repeats after the last changes
+
+Each repeat ran the scenarios above but the restore, with new seeds, and also looked up 40 confirmed parcels after each run. None had a violation.
+[The loss of power on real machines](../decisions/real-machines.md#power-loss-with-050) has its own entry.
+
+| Commit | Runs | Screens; sweeps; recalls answered | Rows checked | Records found in the feed |
+| --- | --- | --- | --- | --- |
+| "Record the fleet's run with partial pins"; for the upgrade, "Wait longer before duplicating the task of a busy node" | 7 | 9,631; 6,286; 1,032 | 1,561,162 | 765,878 |
+
+A first run of the upgrade has no result: it shared its cores with another run, and reached the harness's timeout of 500 s.
+
 ## Findings
 
 | Finding | Outcome |
