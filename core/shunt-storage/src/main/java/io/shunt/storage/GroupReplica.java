@@ -113,6 +113,11 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (store.acceptsLoss() || isFirstJoin) {
             incarnations.rollbacks.clearStarts();
         }
+        if (isAdded && isJoining && isStarted) {
+            origin = Origin.ADDED;
+            incarnations.startMembership();
+            return;
+        }
         if ((isAdded && isJoining) || incarnations.history.getHighestIncarnation(ownId) != 0) {
             origin = isAdded && isJoining ? Origin.ADDED : Origin.EARLIER_INCARNATION;
             incarnations.startIncarnation();

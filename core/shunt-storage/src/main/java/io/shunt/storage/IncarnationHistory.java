@@ -165,12 +165,12 @@ public final class IncarnationHistory {
         return true;
     }
 
-    /** After {@code lostRows}, no earlier incarnation is evidence of a further loss. */
-    void addOwnIncarnation(String ownId, long incarnation, boolean lostRows) {
+    /** After {@code resetsHistory}, no earlier incarnation is evidence of a further loss. */
+    void addOwnIncarnation(String ownId, long incarnation, boolean resetsHistory) {
         addIncarnation(ownId, incarnation);
         ownIncarnations.removeFirst();
         ownIncarnations.add(incarnation);
-        if (lostRows) {
+        if (resetsHistory) {
             Collections.fill(ownIncarnations, incarnation);
         }
     }

@@ -33,6 +33,8 @@ final class IncarnationTracker {
     private final int groupId;
     private final Listener listener;
     private long incarnation;
+    /** Whether the membership began during this process, so that no quorum relies on a commit of an earlier one. */
+    private boolean hasJoinedSinceStart;
 
     IncarnationTracker(NodeContext context, DurableState state, int groupId, Listener listener) {
         this.ownId = context.nodeId();
@@ -72,15 +74,26 @@ final class IncarnationTracker {
         startIncarnation(history.hasForgottenIncarnation(ownId));
     }
 
+    /** Starts an incarnation of a joining member, for which no incarnation of an earlier membership is evidence of a loss. */
+    void startMembership() {
+        hasJoinedSinceStart = true;
+        addIncarnation(/* resetsHistory= */ true);
+        listener.onIncarnationStarted(/* lostRows= */ false);
+    }
+
     private void startIncarnation(boolean lostRows) {
         if (lostRows) {
             state.setLostRows(groupId, true);
         }
+        addIncarnation(/* resetsHistory= */ lostRows);
+        listener.onIncarnationStarted(lostRows);
+    }
+
+    private void addIncarnation(boolean resetsHistory) {
         long counter = (history.getHighestIncarnation(ownId) >>> NONCE_BITS) + 1;
         incarnation = (counter << NONCE_BITS) | random.nextLong(1L << NONCE_BITS);
-        history.addOwnIncarnation(ownId, incarnation, lostRows);
+        history.addOwnIncarnation(ownId, incarnation, resetsHistory);
         state.markDirty();
-        listener.onIncarnationStarted(lostRows);
     }
 
     void addToStatus(ReplicaStatus.Builder status) {
@@ -103,6 +116,13 @@ final class IncarnationTracker {
      */
     void learnWitnessedIncarnation(long witnessedIncarnation, boolean lacksCommits) {
         history.addIncarnation(ownId, witnessedIncarnation);
+        if (hasJoinedSinceStart) {
+            // A witness ignores the reports of a lower incarnation than the one that it has.
+            if (history.hasForgottenIncarnation(ownId)) {
+                startMembership();
+            }
+            return;
+        }
         boolean isRolledBack = lacksCommits && history.isRestoredIncarnation(witnessedIncarnation);
         if (isRolledBack || history.hasForgottenIncarnation(ownId)) {
             LOG.warn("This disk is older than what the node last reported for group {}", groupId);

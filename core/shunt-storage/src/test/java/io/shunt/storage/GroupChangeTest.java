@@ -486,6 +486,32 @@ class GroupChangeTest {
         assertEveryReadQuorumIsComplete();
     }
 
+    /** The witness has D's progress from before its removal. A's disk is the only one that the group has lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspectsNoJoiningMemberWhoseDiskWasReplacedAfterItsRemoval(boolean isDiskEmpty) {
+        cluster.addWitness();
+        cluster.restartAll();
+        MemoryDisk disk = isDiskEmpty ? new MemoryDisk() : cluster.get(D).disk.copy();
+        storeWithout(A);
+        cluster.runFor(Duration.ofSeconds(2));
+        announceChange(2, A, B, C);
+        finishChange();
+        cluster.waitUntil(cluster.restart(D, disk)::isReady);
+
+        cluster.get(A).node.crash();
+        Cancellable heldCopy = holdRowPagesTo(D);
+        storeWithout(A);
+        announceChange(2, A, B, D);
+        cluster.start(A, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(1));
+        heldCopy.cancel();
+
+        finishChange();
+        assertThat(cluster.readKeys(A)).isEqualTo(keys);
+        assertThat(cluster.readKeys(D)).isEqualTo(keys);
+    }
+
     /** C remembers incarnations that D had before it left and was emptied. */
     @Test
     void suspectsNoMemberWhenAFormerPeerJoinsAgain() {
