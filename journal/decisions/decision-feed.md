@@ -17,7 +17,7 @@ The protocol has deterministic tests and runs in random faults. It has no Spin m
 
 ## Clocks
 
-Random faults skew clocks by up to 5.5 hours, and broke five designs in turn. None lost a record from the disks, but each kept one from the feed.
+Random faults skew clocks by up to 5.5 hours, and broke six designs in turn. None lost a record from the disks, but each kept one from the feed.
 
 | Design | Failure |
 | --- | --- |
@@ -26,6 +26,7 @@ Random faults skew clocks by up to 5.5 hours, and broke five designs in turn. No
 | The coordinator's clock, at least the replicas' logical clock and at most their wall clock plus 5 minutes (chosen) | If all of them were ahead together, rows stayed in the future (seed 5000148). A reader now also reads that range, without a fence |
 | Resetting a future horizon to 0 once the clocks are right | A cursor that had not followed them was ahead of the next rows (seed 20000002). It is now reset to the largest lead |
 | Noticing such a reset only from a cursor that is ahead of the clocks | The clocks were ahead again before the next read (seed 20000479). A reset now raises a generation, and a cursor of an earlier one starts again |
+| Skipping the read while a cursor is ahead of the fence | A cursor less than 5 minutes ahead [did not see the new generation](../bugs/feed-cursor-misses-reset.md) (seed 280003575) |
 
 A gap ends at its coordinator's clock, which can be behind after the restart (seed 20000226). If the replicas' clocks then show a later time, a second gap ends there.
 

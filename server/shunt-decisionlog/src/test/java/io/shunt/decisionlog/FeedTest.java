@@ -167,6 +167,28 @@ class FeedTest {
         assertThat(cluster.readFeed(feed.cursor()).decisions()).isEmpty();
     }
 
+    /** The reset puts the fence 5 minutes ahead of the clocks, so the cursor's lead over it is the rest of {@code offsetMillis}. */
+    @ParameterizedTest
+    @ValueSource(longs = {330_000, 540_000, 3_600_000})
+    void cursorAheadOfTheFenceRewindsAfterAReset(long offsetMillis) {
+        String cursor = null;
+        for (long stepMillis : new long[] {offsetMillis, -offsetMillis}) {
+            IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, stepMillis));
+            cluster.coordinator.getLoop().stepWallClock(stepMillis);
+            cluster.storeScan(cluster.createScan(0, "P"));
+            if (cursor == null) {
+                cursor = cluster.readFeed(null).cursor();
+            }
+            cluster.recordScreen("P" + stepMillis);
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+
+        DecisionPage feed = cluster.readFeed(cursor);
+
+        assertThat(listParcels(feed.decisions())).contains("P" + -offsetMillis);
+        assertThat(feed.gaps()).singleElement().matches(gap -> gap.reason().contains("the clocks were wrong"));
+    }
+
     @Test
     void cursorFromTheFutureGetsARecordOfATimeWhenTheClocksWereRightInBetween() {
         String cursor = null;

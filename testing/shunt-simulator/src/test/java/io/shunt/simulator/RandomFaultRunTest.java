@@ -22,7 +22,7 @@ class RandomFaultRunTest {
                         // Several long sweeps meet on one join worker, which has no time to spare.
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.
-                        LongStream.of(20000226, 20000479, 160000041),
+                        LongStream.of(20000226, 20000479, 160000041, 280003575),
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
                         LongStream.of(280000803),
                         LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075, 9104305, 9105344),

@@ -166,7 +166,11 @@ final class FeedPoll {
             rewindGroup(group);
             fromNanos = 0;
         }
-        if (fromNanos >= closedNanos) {
+        if (fromNanos > closedNanos) {
+            checkGeneration(group, closedNanos);
+            return;
+        }
+        if (fromNanos == closedNanos) {
             caughtUpCount++;
             hasReadGroup = true;
             finishGroup();
@@ -187,6 +191,27 @@ final class FeedPoll {
                 hasMore = true;
                 finishGroup();
             }
+        });
+    }
+
+    /** A cursor is ahead of {@code closedNanos} after another coordinator's later fence, or after a reset. Only a page shows which. */
+    private void checkGeneration(ReplicaGroup group, long closedNanos) {
+        FeedQuery query = FeedQuery.newBuilder()
+                .setFromNanos(closedNanos - 1)
+                .setToNanos(closedNanos)
+                .setFilter(filter)
+                .setMaxBytes(MIN_GROUP_PAGE_BYTES)
+                .build();
+        read(group, query, pages -> {
+            if (!pages.isEmpty()) {
+                hasReadGroup = true;
+                if (rewindAfterReset(group, query, pages)) {
+                    hasMore = true;
+                } else {
+                    caughtUpCount++;
+                }
+            }
+            finishGroup();
         });
     }
 
