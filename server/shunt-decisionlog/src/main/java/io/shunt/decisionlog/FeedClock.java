@@ -73,7 +73,9 @@ public final class FeedClock implements Component {
         long groupNanos = wallClocks[samples.size() - quorum];
         long presentNanos = ownNanos > groupNanos + FeedHorizon.MAX_LEAD_NANOS / 2 ? groupNanos : ownNanos;
         // A feed clock that is far ahead of all wall clocks is left from a time when those were wrong.
-        boolean isValid = feedClocks[quorum - 1] <= Math.max(ownNanos, groupNanos) + FeedHorizon.MAX_CLOCK_LEAD_NANOS;
+        // The steady clock is excluded, because it keeps an error from this process's start until the next one.
+        long latestWallNanos = Math.max(MILLISECONDS.toNanos(loop.wallTimeMillis()), groupNanos);
+        boolean isValid = feedClocks[quorum - 1] <= latestWallNanos + FeedHorizon.MAX_CLOCK_LEAD_NANOS;
         return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
     }
 

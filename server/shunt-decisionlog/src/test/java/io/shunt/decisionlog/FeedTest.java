@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +188,24 @@ class FeedTest {
 
         assertThat(listParcels(feed.decisions())).contains("P" + -offsetMillis);
         assertThat(feed.gaps()).singleElement().matches(gap -> gap.reason().contains("the clocks were wrong"));
+    }
+
+    /** The coordinator's steady clock stays ahead after the correction of the wall clocks. */
+    @Test
+    void coordinatorThatStartedWhenAllClocksWereAheadConfirmsRecordsAfterTheCorrection() {
+        IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, 3_600_000));
+        cluster.clockOffsetMillis = 3_600_000;
+        String cursor = cluster.startCoordinator().readFeed(null).cursor();
+        IntStream.range(0, 4).forEach(index -> cluster.stepIntakeClock(index, -3_600_000));
+        cluster.coordinator.getLoop().stepWallClock(-3_600_000);
+        var isConfirmed = new AtomicBoolean();
+
+        cluster.recordScreen("P");
+        cluster.log.runAfterConfirmation(() -> isConfirmed.set(true));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(isConfirmed).isTrue();
+        assertThat(listParcels(cluster.readFeed(cursor).decisions())).containsOnly("P");
     }
 
     @Test

@@ -26,6 +26,7 @@ class RandomFaultRunTest {
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
                         LongStream.of(280000803),
                         LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075, 9104305, 9105344),
+                        LongStream.of(280006729),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
                         LongStream.range(RandomWorkload.FIRST_RECALL_SEED, RandomWorkload.FIRST_RECALL_SEED + 10),
                         LongStream.range(
