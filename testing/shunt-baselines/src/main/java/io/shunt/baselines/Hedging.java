@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hedging implements ReplanRule, NodeRanking {
     private static final long FIXED_COST_NANOS = MILLISECONDS.toNanos(2);
+    /** Most queries end sooner and cancel their tasks, so probes do not become this policy's failure detector. */
+    private static final long MIN_PROBED_TASK_AGE_NANOS = MILLISECONDS.toNanos(1_000);
+
     private static final double MAX_TOKEN_COUNT = 200;
     private static final double QUANTILE_STEP = 0.05;
     private static final double INITIAL_QUANTILE = 5;
@@ -31,7 +34,7 @@ final class Hedging implements ReplanRule, NodeRanking {
 
     private final double quantile;
     private final double budget;
-    private final ReplanRule partRule;
+    private final ReplanRule healthRule;
     private final Map<Kind, Double> quantileByKind = new HashMap<>();
     private final Map<NodeModel, Double> peakLatencyByNode = new HashMap<>();
     private double tokenCount = MAX_TOKEN_COUNT;
@@ -44,16 +47,25 @@ final class Hedging implements ReplanRule, NodeRanking {
     }
 
     /** {@code budget} is the duplicates for each completed task. */
-    Hedging(double quantile, double budget, ReplanRule partRule) {
+    Hedging(double quantile, double budget, ReplanRule healthRule) {
         this.quantile = quantile;
         this.budget = budget;
-        this.partRule = partRule;
+        this.healthRule = healthRule;
+    }
+
+    /** A read gets no second task on the node of a replaced task, so a probe must detect that the task was lost. */
+    @Override
+    public boolean appliesToReplacedTasks() {
+        return true;
     }
 
     @Override
     public @Nullable Decision apply(TaskStatus task, long nowNanos) {
+        if (task.isReplaced()) {
+            return task.getElapsedNanos(nowNanos) < MIN_PROBED_TASK_AGE_NANOS ? null : healthRule.apply(task, nowNanos);
+        }
         if (isPart(task)) {
-            return partRule.apply(task, nowNanos);
+            return healthRule.apply(task, nowNanos);
         }
         if (tokenCount < 1
                 || getRelativeLatency(task, nowNanos) < quantileByKind.getOrDefault(Kind.of(task), INITIAL_QUANTILE)) {

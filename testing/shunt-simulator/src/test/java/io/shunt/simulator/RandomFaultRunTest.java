@@ -25,6 +25,7 @@ class RandomFaultRunTest {
                         LongStream.of(20000226, 20000479, 160000041, 280003575),
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
                         LongStream.of(280000803),
+                        LongStream.of(280004750, 280007984),
                         LongStream.of(5000071, 5000148, 5001920, 5002151, 5003295, 5004075, 9104305, 9105344),
                         LongStream.of(280006729),
                         LongStream.range(RandomWorkload.FIRST_EXTENDED_SEED, RandomWorkload.FIRST_EXTENDED_SEED + 10),
