@@ -78,7 +78,7 @@ public record RandomFaultRun(
             simulation.getCluster().getNetwork().drop(ledger);
             simulation.finishLoad();
             if (recalls != null) {
-                recalls.awaitJobs();
+                recalls.awaitJobs(faults);
             }
             Duration maxDeadline = Duration.ofNanos(scenario.workload().getMaxDeadlineNanos());
             List<String> failures =

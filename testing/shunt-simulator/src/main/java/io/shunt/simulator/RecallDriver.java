@@ -15,6 +15,7 @@ import io.shunt.checker.ClientClocks;
 import io.shunt.checker.HistoryChecker;
 import io.shunt.checker.PendingQuery;
 import io.shunt.checker.PendingStore;
+import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;
@@ -48,7 +49,19 @@ final class RecallDriver {
     /** A recovery of the catalog skips numbers, so a job starts from one of these. */
     private final List<Long> knownVersions = new ArrayList<>(List.of(1L));
 
+    private final List<ScorerFailure> scorerFailures = new ArrayList<>();
+
     private long newestVersion = 1;
+
+    /** A job that failed with {@code SCORER_FAILED}, with its times in seconds since the end of warm-up. */
+    private record ScorerFailure(double startS, double endS, ShuntException cause) {
+        boolean isExplainedBy(FaultMark fault) {
+            return fault.kind().equals("scorer_error")
+                    && fault.startS() <= endS
+                    && startS <= fault.endS()
+                    && String.valueOf(cause.getMessage()).contains("injected scorer_error");
+        }
+    }
 
     private record Step(long timeNanos, Consumer<HistoryChecker> action) {}
 
@@ -79,20 +92,38 @@ final class RecallDriver {
         }
     }
 
-    /** Throws unless each job has succeeded, or has failed because scorers were activated. */
-    void awaitJobs() {
+    /**
+     * Throws unless each job has succeeded, or has failed because scorers were activated. A job that failed with
+     * {@code SCORER_FAILED} must have run during a {@code scorer_error} in {@code faults}, and it is started again.
+     */
+    void awaitJobs(List<FaultMark> faults) {
         jobs.forEach(job -> simulation.await(job.exceptionallyCompose(failure ->
                 failure.getCause() instanceof ShuntException refusal && refusal.getCode() == ErrorCode.VERSION_CONFLICT
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure))));
+        for (ScorerFailure failure : scorerFailures) {
+            if (faults.stream().noneMatch(failure::isExplainedBy)) {
+                throw new AssertionError("no scorer_error fault explains " + failure);
+            }
+        }
     }
 
-    private CompletableFuture<?> startJob(int clientId, long sinceVersion) {
+    private CompletableFuture<QueryResult> startJob(int clientId, long sinceVersion) {
         var request = new RecallJobRequest(sinceVersion, null, null, null, null, false, OnScoreError.FAIL, true, false);
+        double startS = getTimeNanos() / 1e9;
         return observeRecall(
                 clientId,
                 new RecallRequest(sinceVersion, JOB_TIMEOUT),
-                new RecallJobCaller(client).runJob(request, "job-" + clientId));
+                new RecallJobCaller(client).runJob(request, "job-" + clientId))
+                .exceptionallyCompose(failure -> {
+                    if (startS <= RandomWorkload.FAULT_PHASE_SECONDS
+                            && failure.getCause() instanceof ShuntException cause
+                            && cause.getCode() == ErrorCode.SCORER_FAILED) {
+                        scorerFailures.add(new ScorerFailure(startS, getTimeNanos() / 1e9, cause));
+                        return startJob(clientId + JOB_COUNT, sinceVersion);
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
     }
 
     /** Recalls from the first version on the repaired, idle cluster, and throws unless that is answered. */
@@ -104,7 +135,7 @@ final class RecallDriver {
         return observeRecall(1, request, client.api().recall(request.ignoreScorerChange()));
     }
 
-    private CompletableFuture<?> observeRecall(
+    private CompletableFuture<QueryResult> observeRecall(
             int clientId, RecallRequest request, CompletableFuture<QueryResult> call) {
         var query = new AtomicReference<PendingQuery>();
         long startNanos = getTimeNanos();
