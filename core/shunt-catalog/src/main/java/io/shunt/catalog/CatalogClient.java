@@ -8,6 +8,7 @@ import io.shunt.api.Limits;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.distribution.TopologyExchange;
 import io.shunt.catalog.pin.PinRelay;
+import io.shunt.catalog.pin.Positions;
 import io.shunt.catalog.pin.QuorumPinner;
 import io.shunt.catalog.pin.RelayedPinner;
 import io.shunt.catalog.recovery.FirstTopology;
@@ -23,6 +24,7 @@ import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.Announcement;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -54,6 +56,9 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** A refresh that is unanswered after two of these timeouts, of which a pause can cause one, means isolation. */
     private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(120);
 
+    /** After a refresh has been unanswered for this long, the node's witness gets its topologies from announcements. */
+    private static final long STALLED_REFRESH_NANOS = MILLISECONDS.toNanos(2_000);
+
     /** The limit of a request without its rules, which travel as a blob. */
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
@@ -67,7 +72,9 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private @Nullable RelayedPinner relayedPinner;
     private @Nullable RequestForwarder forwarder;
 
+    private Consumer<Topology> onAnnouncedTopology = _ -> {};
     private boolean isRefreshing;
+    private long refreshStartNanos;
     private boolean reachesCatalog;
     private boolean hasBeenReady;
     private Cancellable refreshTimeout = () -> {};
@@ -80,6 +87,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         exchange = new TopologyExchange(context.loop());
         tokenLease = new TokenLease(context.loop());
         relay = new PinRelay(context, listener -> requireNonNull(relayedPinner).startRound(listener));
+    }
+
+    /** While pins are unanswered, {@code listener} gets committed topologies, which no query may use yet. */
+    public void setAnnouncementListener(Consumer<Topology> listener) {
+        onAnnouncedTopology = listener;
     }
 
     public TokenLease getTokenLease() {
@@ -191,11 +203,25 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         switch (message.getKindCase()) {
             case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
             case PIN_REPLY -> onPinReply(sender, message.getPinReply());
+            case ANNOUNCEMENT -> onAnnouncement(sender, message.getAnnouncement());
             case FORWARDED_REPLY -> onForwardedReply(sender, message.getForwardedReply());
             default -> {
                 blobs.onMessage(sender, message);
                 exchange.onMessage(sender, message);
             }
+        }
+    }
+
+    /** A restarted replica answers no pin until an activation, which can wait for this node's witness to have the epoch. */
+    private void onAnnouncement(Peer sender, Announcement announcement) {
+        if (announcement.getIsCurrent()
+                && isRefreshing
+                && context.loop().nanoTime() - refreshStartNanos >= STALLED_REFRESH_NANOS) {
+            exchange.resolveMinEpoch(sender, announcement.getPosition(), getStableTopology(), position -> {
+                if (position.hasTopology() && Positions.isSameCatalog(getStableTopology(), position)) {
+                    onAnnouncedTopology.accept(new Topology(position.getTopology()));
+                }
+            });
         }
     }
 
@@ -246,6 +272,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
 
             isRefreshing = true;
             EventLoop loop = context.loop();
+            refreshStartNanos = loop.nanoTime();
             refreshTimeout = loop.schedule(
                     REFRESH_TIMEOUT_NANOS,
                     () -> refreshTimeout = loop.schedule(REFRESH_TIMEOUT_NANOS, () -> reachesCatalog = false));

@@ -158,7 +158,10 @@ public final class GenerationSwitch {
     }
 
     void onLaterGeneration(CatalogPosition position) {
+        // The entries after a snapshot can include the seal, of which no other replica of the next generation has a
+        // copy.
         if (isSwitching
+                || log.isLoadingSnapshot()
                 || !isSuccessor(position.getTopology())
                 || (exclusionReason != null && !hasOwnAddress(position.getTopology()))) {
             return;

@@ -49,6 +49,11 @@ public interface ReplicatedLog extends Component {
         throw new UnsupportedOperationException("this log has only one generation");
     }
 
+    /** Returns whether the log has stored a peer's snapshot that the state machine is about to get. It does not block. */
+    default boolean isLoadingSnapshot() {
+        return false;
+    }
+
     /** Returns the stored commands that the state machine has not applied, committed or not. It blocks; any thread may call it. */
     default List<ByteString> readUnappliedCommands() throws IOException {
         return List.of();

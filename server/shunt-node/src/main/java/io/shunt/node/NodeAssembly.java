@@ -154,6 +154,9 @@ public final class NodeAssembly implements Component {
 
     private void assembleCoordinator(MemberConfig member) throws IOException {
         var catalog = add(new CatalogClient(context, this::onTopology));
+        if (witness != null) {
+            catalog.setAnnouncementListener(witness::recordAnnouncedTopology);
+        }
         var writer = add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run())));
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
             add(new IntakeProber(context));

@@ -151,6 +151,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     @Override
+    public boolean isLoadingSnapshot() {
+        RatisSession current = session;
+        return current != null && haltReason == null && current.isLoadingSnapshot();
+    }
+
+    @Override
     public List<ByteString> readUnappliedCommands() throws IOException {
         RatisSession current = session;
         return current == null ? List.of() : current.readUnappliedCommands();

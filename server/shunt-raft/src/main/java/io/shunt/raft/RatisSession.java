@@ -135,6 +135,10 @@ final class RatisSession {
         return stateMachine.readUnappliedCommands();
     }
 
+    boolean isLoadingSnapshot() {
+        return getRunningServer() != null && stateMachine.isInstallingSnapshot();
+    }
+
     long getCatalogIndex() {
         return stateMachine.getCatalogIndex();
     }

@@ -112,9 +112,9 @@ final class RecallDriver {
         var request = new RecallJobRequest(sinceVersion, null, null, null, null, false, OnScoreError.FAIL, true, false);
         double startS = getTimeNanos() / 1e9;
         return observeRecall(
-                clientId,
-                new RecallRequest(sinceVersion, JOB_TIMEOUT),
-                new RecallJobCaller(client).runJob(request, "job-" + clientId))
+                        clientId,
+                        new RecallRequest(sinceVersion, JOB_TIMEOUT),
+                        new RecallJobCaller(client).runJob(request, "job-" + clientId))
                 .exceptionallyCompose(failure -> {
                     if (startS <= RandomWorkload.FAULT_PHASE_SECONDS
                             && failure.getCause() instanceof ShuntException cause

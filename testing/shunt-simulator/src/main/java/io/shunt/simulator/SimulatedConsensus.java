@@ -205,6 +205,11 @@ final class SimulatedConsensus {
         }
 
         @Override
+        public boolean isLoadingSnapshot() {
+            return requireNonNull(replica).isLoadingSnapshot();
+        }
+
+        @Override
         public List<ByteString> readUnappliedCommands() {
             return requireNonNull(replica).readUnappliedCommands();
         }

@@ -137,6 +137,9 @@ final class SimulatedRaftGroup {
 
     /** With {@code stallProbability}, a follower learns nothing in this tick. */
     void tick(double stallProbability) {
+        replicaById.values().stream()
+                .filter(replica -> replica.isRunning() && replica.isLoadingSnapshot())
+                .forEach(Replica::loadSeed);
         replicaById.values().forEach(replica -> replica.hasFloor = replica.hasFloor || canCheckDisk(replica));
         if (leader != null && hasQuorum(leader)) {
             electionDueNanos = drawElectionDueNanos();
@@ -288,6 +291,10 @@ final class SimulatedRaftGroup {
         @Nullable
         String getUnreadyReason() {
             return caughtUp || haltReason != null ? haltReason : "catching up with the catalog leader";
+        }
+
+        boolean isLoadingSnapshot() {
+            return haltReason == null && !hasSeed && storedCountById.containsKey(id);
         }
 
         List<ByteString> readUnappliedCommands() {

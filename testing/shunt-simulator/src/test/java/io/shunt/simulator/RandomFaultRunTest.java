@@ -23,6 +23,8 @@ class RandomFaultRunTest {
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.
                         LongStream.of(20000226, 20000479, 160000041, 280003575),
+                        LongStream.of(20000226, 20000479, 160000041),
+                        LongStream.of(280001075, 280003474, 280003528),
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
                         LongStream.of(280000803),
                         LongStream.of(280004750, 280007984),

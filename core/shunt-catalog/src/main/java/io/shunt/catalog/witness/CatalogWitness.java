@@ -116,6 +116,16 @@ public final class CatalogWitness implements Component {
         }
     }
 
+    /** Records a committed topology that the node does not act on yet, unless it is of another generation than the record. */
+    public void recordAnnouncedTopology(Topology topology) {
+        boolean isSameGeneration = !record.hasTopology()
+                || Generations.getGeneration(topology.getState())
+                        .equals(Generations.getGeneration(record.getTopology()));
+        if (isSameGeneration && !hasConflict && !conflictsWith(topology)) {
+            onTopology(topology);
+        }
+    }
+
     private void setTopology(ClusterState topology) {
         record = record.toBuilder()
                 .setTopology(topology)
