@@ -13,3 +13,15 @@ Those that deploy a cluster by hand now read the first token from `catalog/recov
 | A recovery applied an edited retention | The catalog replicas exit, and name `cluster set` | Checks the scan files after 40 s | All remain |
 | Regenerated groups misrouted scans | It edited the cluster file as text, whose layout changed | Matches the new layout | Passes |
 | A cancelled rule change was published | Its control used `callCatalog`, which is gone | Uses `changeRules` only | Passes |
+
+## On the release
+
+All scripts ran on 1f5198b2, with those copies. Two lost a port to a script beside them, and passed alone. K45 and the repeated `Idempotency-Key` still show, and both are documented. Nine more cases could not set up their trigger:
+
+| Cases | Why | What was checked instead |
+| --- | --- | --- |
+| Five that use `--trust-catalog-disk` | The flag is gone | The copy above, on an earlier build |
+| The first worker's stale jar becomes the scorer | It waits for a ready catalog before any other node runs, and the catalog now needs its witnesses | A copy without that wait passes |
+| An unfinished search understates its gap, from a client | It counts the records in the coordinator's old log files | A copy without that count finds all 8,800 verdicts |
+| A search with `--log` hides a crash | It expects the coordinator's directory to be searched | The command warns that it did not search that directory |
+| An unwritable log leaves no gap | The coordinator no longer starts on such a directory | Nothing, because it issues no verdict |

@@ -1,0 +1,17 @@
+# 10,000 new seeds before release 0.5.0
+
+`bin/shunt simulate random-faults --seed 280000001 --count 10000` ran on 1f5198b2, and checked 5,518,928 queries. 23 seeds failed. None had a wrong verdict or lost a confirmed scan.
+`models/check` passed on the same commit.
+
+| Seeds | Symptom | Cause |
+| --- | --- | --- |
+| 10, such as 280001075 | An injected scorer error ended a recall job | The test's driver did not allow for that documented failure |
+| 280002245, 280008021, 280008415 | Two verdicts of one row seemed to differ | Their score ranges were equal, but in another order. They are now sorted |
+| 280003474, 280003528, 280005669 | A catalog request timed out after the faults | Two deadlocks of the catalog |
+| 280006729, 280009974 | A recall job or the feed stalled | [Decision rows were refused after a clock correction](decision-rows-refused-after-clock-correction.md) |
+| 280004750, 280007984 | A coordinator kept work after the last query | See the seeds in `RandomFaultRunTest` |
+| 280003575 | The feed lacked a verdict | [A cursor missed a reset](feed-cursor-misses-reset.md) |
+| 280000803 | Two replicas never became ready | [A rejoining member counted as a lost disk](rejoining-member-counted-as-lost-disk.md) |
+| 280007411 | Feasible sweeps were refused under the `reroute-only` baseline, at a join load of 0.95 | [A known issue](feasible-sweeps-shed.md) |
+
+Each feature's own few hundred seeds had passed. Most of these failures occur once in several thousand, so a run of this size belongs earlier than the last hour before a release.
