@@ -9,7 +9,7 @@
 | 280002245, 280008021, 280008415 | Two verdicts of one row seemed to differ | Their score ranges were equal, but in another order. They are now sorted |
 | 280003474, 280003528, 280005669 | A catalog request timed out after the faults | Two deadlocks of the catalog |
 | 280006729, 280009974 | A recall job or the feed stalled | [Decision rows were refused after a clock correction](decision-rows-refused-after-clock-correction.md) |
-| 280004750, 280007984 | A coordinator kept work after the last query | See the seeds in `RandomFaultRunTest` |
+| 280004750, 280007984 | A coordinator kept work after the last query | [The `hedge` baseline waited for lost reads](hedge-baseline-waits-for-lost-reads.md) |
 | 280003575 | The feed lacked a verdict | [A cursor missed a reset](feed-cursor-misses-reset.md) |
 | 280000803 | Two replicas never became ready | [A rejoining member counted as a lost disk](rejoining-member-counted-as-lost-disk.md) |
 | 280007411 | Feasible sweeps were refused under the `reroute-only` baseline, at a join load of 0.95 | [A known issue](feasible-sweeps-shed.md) |
