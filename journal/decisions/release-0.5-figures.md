@@ -1,6 +1,6 @@
 # The figures of release 0.5.0
 
-Every run behind [performance.md](../../docs/performance.md), on an idle virtual machine with 32 AMD EPYC cores and `cgroup` limits. No run of Shunt had a violation.
+Every run behind [performance.md](../../docs/performance.md), on an idle virtual machine with 32 AMD EPYC cores and `cgroup` limits. No checked run of Shunt had a violation.
 Commits are named by subject. *Steal* is CPU seconds that the hypervisor took in the measured span, and *engine* is microseconds for each scan.
 
 ## Runs before the last changes
@@ -38,3 +38,25 @@ These have 20 s of warm-up. Each run's check overlapped the start of the next on
 | The same | At 6,600 without reuse, seed 704, 45 s | | At least 318 of 4,574 | | 2.4 | The rest of the output was lost; engine 852 |
 | The same | At 6,000 | 7,194 of 117,062 | 1,791 of 4,574 | 98, 246 | 163 | Void |
 | The same | At 5,000 | 7,588 of 97,304 | 1,358 of 4,574 | 95, 260 | 189 | Void |
+| "Record the repeat of the history benchmark" | `peak-cell` at 6,600 without reuse, seed 704, 45 s | 246 of 129,009 | 422 of 4,574 | 60, 158 | 0.9 | 358 sweeps refused; engine 861 |
+| The same | At 5,800 | 7 of 113,036 | 36 of 4,574 | 45, 113 | 0.5 | Engine 888 |
+| The same | The gRPC stack at 5,000, without `rule_delay` | 1,697 of 97,304 | 758 of 4,574 | 48, 216 | 0.3 | 1,512 screens at the change of 10,000 rules; 28 violations |
+| The same | `screens-only`, seed 705, 25 s | 0 of 160,453 | | 7.2, 43 | 0.1 | Engine 196 |
+| The same | Flink on that | 0 of 160,453 | | 28, 91 | 0.1 | Engine 76; 135 violations |
+| The same | `rack-stampede` without reuse, seed 706, 30 s | 1 of 97,483 | 0 of 1,463 | 32, 95 | 0.2 | Engine 766 |
+| 452eea1 | That | 103 of 97,483 | 186 of 1,463 | 41, 146 | 0.6 | Engine 1,924 |
+| "Record the repeat of the history benchmark" | `upgrade` from 0.4.0, seed 401, 170 s | 900 of 679,731 | 48 of 16,976 | 23, 69 | 3.4 | All in seconds 161 and 162; 651 waited for a pin |
+| The same | `fleet-restart`, seed 402, 45 s | Most until 12 s after the start; 254 from 20 s | 60 from 20 s | | 16 | Void: the load generator lagged 23 ms |
+
+## Runs without a report
+
+The script did not wait for the check of these four runs. Only their progress lines remain, whose counts include the warm-up.
+
+| Run | Failed queries |
+| --- | --- |
+| `peak-cell` at 5,000 without reuse, seed 704 | 374 of 154,023, one of them in the last 10 s |
+| The same with `--policy hedge` | 498 of 154,022, 90 of them in the last 10 s |
+| `rack-stampede` as above, on 0.3.0 | 3,223 of 164,718, none in the last 10 s |
+| `engine-overhead` at 160,000 | 122,176 in the warm-up, and none in the next 10 s, on 5.5 to 5.8 cores |
+
+Not run: the other comparisons with 0.3.0, `rack-stampede` over plain HTTP, `cold-sweeps` with the default cache, the `static` policy, and the peers' highest rates.
