@@ -84,5 +84,7 @@ It cannot: a bare majority commits only after most witnesses have the position. 
 | `TraceExportIT` | As strict. It repeats a query until the intended coordinator has run it, and never an assertion on the trace |
 | `DiskFaultTest`, `MergeLimitsTest`, `TableTest`, `SliceTest`, `DecisionLogTest`, `RecoverCommandTest` | As strict, for a new format number, type or message |
 | `TimeRuleTest` | It scripts the price of a copy, so nothing checked that a busy node's task waits longer. `CostModelTest.taskCostsMoreInABusyPool` now does |
+| `RecallDriver` of the simulator | It required a job to succeed during a `scorer_error`, which the manual does not promise. It now accepts only an injected failure that overlaps one, and checks the repeated job. It does not check that the fault covered every worker that tried the row |
+| `SimulatedRaftGroup` | It loads a stored seed without a leader. It checks nothing less |
 
 `ColumnFilterTest`'s property also passed 25,000 new seeds.

@@ -280,3 +280,8 @@ The cluster first stored 900,000 scans that were old enough for tables. Clients 
 - The checker found no violation in 3,856 results with 497,826 rows. Sweeps afterwards had all 934,562 confirmed scans, the catalog had all 291 acknowledged changes, and both decommissions ended by themselves.
 - The feed had the records of 253,526 delivered verdicts, and lacked 62. Those were from the last 0.13 s before a loss, and each was inside a reported gap, as P9 allows.
 - An earlier run with five losses has no result: a bug in the harness ended it before it had saved its record.
+
+**Repeat on the release's code,** commit "Fix two permanent catalog outages after restarts", on new machines. Power was lost five times: three times during a group's change, once 6 s into the restart
+from the previous loss, and once without a change. The machines were also split two against two for 4 s. The checker found no violation in 4,537 results with 601,334 rows.
+All 940,201 confirmed scans and 394 acknowledged changes survived. The feed had 306,397 records of delivered verdicts, and lacked 170 from the last 0.04 s before a loss, each inside a reported gap.
+Queries were answered again 9 to 11 s after the last loss of each outage.
