@@ -7,7 +7,7 @@
 | --- | --- | --- |
 | 10, such as 280001075 | An injected scorer error ended a recall job | The test's driver did not allow for that documented failure |
 | 280002245, 280008021, 280008415 | Two verdicts of one row seemed to differ | Their score ranges were equal, but in another order. They are now sorted |
-| 280003474, 280003528, 280005669 | A catalog request timed out after the faults | Two deadlocks of the catalog |
+| 280003474, 280003528, 280005669 | A catalog request timed out after the faults | Two deadlocks of the catalog: [an activation waited for coordinators](activation-waits-for-coordinators.md), and [a seal was lost](seal-lost-while-loading-snapshot.md) |
 | 280006729, 280009974 | A recall job or the feed stalled | [Decision rows were refused after a clock correction](decision-rows-refused-after-clock-correction.md) |
 | 280004750, 280007984 | A coordinator kept work after the last query | [The `hedge` baseline waited for lost reads](hedge-baseline-waits-for-lost-reads.md) |
 | 280003575 | The feed lacked a verdict | [A cursor missed a reset](feed-cursor-misses-reset.md) |
