@@ -57,6 +57,7 @@ Each repeat ran the scenarios above but the restore, with new seeds, and also lo
 | Commit | Runs | Screens; sweeps; recalls answered | Rows checked | Records found in the feed |
 | --- | --- | --- | --- | --- |
 | "Record the fleet's run with partial pins"; for the upgrade, "Wait longer before duplicating the task of a busy node" | 7 | 9,631; 6,286; 1,032 | 1,561,162 | 765,878 |
+| The release's code, "Fix two permanent catalog outages after restarts", without the scenario of partial pins | 5 | 6,800; 4,581; 812 | 1,693,421 | 883,376 |
 
 A first run of the upgrade has no result: it shared its cores with another run, and reached the harness's timeout of 500 s.
 
