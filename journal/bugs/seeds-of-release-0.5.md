@@ -15,3 +15,13 @@
 | 280007411 | Feasible sweeps were refused under the `reroute-only` baseline, at a join load of 0.95 | [A known issue](feasible-sweeps-shed.md) |
 
 Each feature's own few hundred seeds had passed. Most of these failures occur once in several thousand, so a run of this size belongs earlier than the last hour before a release.
+
+## After the fixes
+
+On the release's code, 22 of the 23 seeds pass, and 280007411 still shows its known issue. 5,000 further seeds from 290000001 checked 2,716,470 queries without a violation of a promise. Six failed, and are not fixed:
+
+| Seeds | Symptom |
+| --- | --- |
+| 290000110, 290001797 | A driver's request to the catalog still timed out after the faults. The symptom is that of the two deadlocks, so a third cause is likely. Both runs have a lost disk and wrong clocks |
+| 290003115, 290004079 | A coordinator kept work under the `static` baseline. It may wait for a lost task, as `hedge` did |
+| 290000131, 290003982 | A lookback sweep missed after the faults. The first was a refusal, as in the known issue; the second was not examined |

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomFaultRunTest {
     static LongStream listSeeds() {
@@ -49,6 +50,24 @@ class RandomFaultRunTest {
                 .isEmpty();
         assertThat(run.excusedMisses()).isEmpty();
         assertThat(run.report().checked().queries()).isPositive();
+    }
+
+    /** Known issue. See journal/bugs/seeds-of-release-0.5.md. */
+    @ParameterizedTest
+    @ValueSource(longs = {290000110, 290001797})
+    void answersACatalogRequestAfterTheFaultsHaveEnded(long seed) {
+        List<String> failures = RandomFaultRun.run(seed).failures();
+
+        KnownIssue.expectFailure(
+                "no answer within deadline_ms=2000", () -> assertThat(failures).isEmpty());
+    }
+
+    /** Known issue. See journal/bugs/seeds-of-release-0.5.md. */
+    @Test
+    void endsAllWorkAfterTheLastQuery() {
+        List<String> failures = RandomFaultRun.run(290003115).failures();
+
+        KnownIssue.expectFailure("still has work", () -> assertThat(failures).isEmpty());
     }
 
     /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
