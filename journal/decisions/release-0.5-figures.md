@@ -60,3 +60,16 @@ The script did not wait for the check of these four runs. Only their progress li
 | `engine-overhead` at 160,000 | 122,176 in the warm-up, and none in the next 10 s, on 5.5 to 5.8 cores |
 
 Not run: the other comparisons with 0.3.0, `rack-stampede` over plain HTTP, `cold-sweeps` with the default cache, the `static` policy, and the peers' highest rates.
+
+## Against 0.3.0
+
+e7f0652a and 1f5198b2 alternated on their own `rack-stampede` files, with `cgroup` limits, 20 s of warm-up, 25 s of load, the random faults, and the slow rack from 5 to 20 s. 1f5198b2 had `--reuse off`. No run had a violation.
+
+| Seed | Commit | Screens missed | Sweeps missed | Sweep p50, p99, ms | Engine µs for each scan | Stolen CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 801 | e7f0652a, void | 4,894 of 81,677 | 198 of 1,265 | 121, 489 | 1,043 | 73 |
+| 801 | 1f5198b2 | 3 | 2 | 124, 380 | 847 | 7.1 |
+| 802 | e7f0652a | 1 of 81,778 | 0 of 1,220 | 88, 207 | 764 | 0.2 |
+| 802 | 1f5198b2 | 3 | 0 | 122, 328 | 780 | 0.1 |
+
+One valid pair does not show that there is no regression. The newer commit's sweeps read about a tenth more rows.
