@@ -5,7 +5,7 @@
 
   <groupId>io.shunt</groupId>
   <artifactId>shunt</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A query coordinator that keeps multi-stage queries inside their deadline</description>
 

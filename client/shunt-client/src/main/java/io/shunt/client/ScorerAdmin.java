@@ -126,17 +126,8 @@ public final class ScorerAdmin {
         Map<String, HeldScorers> heldByDigest = new LinkedHashMap<>();
         workers.forEach(worker ->
                 worker.getHeldScorersList().forEach(held -> heldByDigest.putIfAbsent(held.getDigest(), held)));
-        List<KeptScorers> keptVersions = status.getKeptScorersList();
-        if (keptVersions.isEmpty()) {
-            // A coordinator of 0.4.0 names only the active digest.
-            HeldScorers active = heldByDigest.getOrDefault(status.getScorerDigest(), HeldScorers.getDefaultInstance());
-            keptVersions = List.of(describeHeld(active)
-                    .setDigest(status.getScorerDigest())
-                    .setHasBeenActive(true)
-                    .build());
-        }
         List<ScorerVersionStatus> versions = new ArrayList<>();
-        for (KeptScorers kept : keptVersions) {
+        for (KeptScorers kept : status.getKeptScorersList()) {
             heldByDigest.remove(kept.getDigest());
             versions.add(decodeVersion(kept, status.getScorerDigest(), /* isKept= */ true, workers));
         }

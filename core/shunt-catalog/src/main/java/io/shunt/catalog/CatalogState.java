@@ -9,7 +9,6 @@ import io.shunt.catalog.audit.AuditLog;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.proposal.Proposals;
 import io.shunt.catalog.recovery.Lineages;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -62,9 +61,6 @@ public record CatalogState(
      * earlier format is valid in each later one.
      */
     public static final int FORMAT_VERSION = 5;
-
-    /** That of release 0.4.0. Commands keep it, because a release stops at the command that raises the cluster version beyond its own. */
-    private static final int PREVIOUS_FORMAT_VERSION = 4;
 
     /** Every version, by number and by request key. Thread-safe. */
     public static final class History {
@@ -150,7 +146,7 @@ public record CatalogState(
     }
 
     public static CatalogCommand.Builder createCommand() {
-        return CatalogCommand.newBuilder().setFormatVersion(PREVIOUS_FORMAT_VERSION);
+        return CatalogCommand.newBuilder().setFormatVersion(FORMAT_VERSION);
     }
 
     /** Returns the command with which the leader itself replaces {@code base}. It has no effect if another has taken its epoch. */
@@ -161,11 +157,6 @@ public record CatalogState(
                 .setOrigin(AuditEvents.createOrigin(AuditEvents.CATALOG_ACTOR, wallTimeMillis))
                 .build()
                 .toByteString();
-    }
-
-    /** Returns the format of this state's snapshots and backups, which every member can read. */
-    public int getFormatVersion() {
-        return FeatureGate.V0_5.isOpen(topology) ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION;
     }
 
     public static void checkFormatVersion(int formatVersion) {

@@ -110,7 +110,7 @@ public final class CatalogStateMachine implements ReplicatedLog.StateMachine {
         if (!snapshot.audit().records().isEmpty()) {
             builder.setAudit(snapshot.audit().encode());
         }
-        ByteString header = builder.setFormatVersion(snapshot.getFormatVersion())
+        ByteString header = builder.setFormatVersion(CatalogState.FORMAT_VERSION)
                 .setTopology(snapshot.topology())
                 .setActiveVersion(snapshot.activeVersion())
                 .setRestoring(snapshot.restoring())

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.RecallRunners;
 import io.shunt.protocol.Topology;
@@ -117,7 +116,6 @@ final class RecallJobChanges {
 
     private RecallJobRecord.Builder createJob(
             long id, RecallJobSpec spec, String author, long version, ByteString contentHash) {
-        FeatureGate.V0_5.requireOpen(topology.getState(), "a recall job");
         return RecallJobRecord.newBuilder()
                 .setId(id)
                 .setSpec(spec)

@@ -6,7 +6,6 @@ import static io.shunt.protocol.KeptScorerVersions.formatDigest;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ActivateScorers;
@@ -35,7 +34,7 @@ final class ScorerChanges {
                         "scorer_digest=%s was published with other scorers than %s",
                         formatDigest(request.getDigest()),
                         request.getNamesList()));
-        if (FeatureGate.V0_5.isOpen(previous) && request.getDigest() != previous.getScorerDigest()) {
+        if (request.getDigest() != previous.getScorerDigest()) {
             topology.clearScorerVersions();
             for (ScorerVersion version : KeptScorerVersions.listVersions(previous)) {
                 if (version.getIsPublished() || version.getDigest() == previous.getScorerDigest()) {
@@ -53,7 +52,6 @@ final class ScorerChanges {
     /** Repeating it changes nothing. */
     static void publishVersion(ClusterState.Builder topology, ScorerVersion request) {
         ClusterState previous = topology.build();
-        FeatureGate.V0_5.requireOpen(previous, "publishing scorers");
         checkNames(topology, request.getNamesList(), request.getOnDemandNamesList());
         ScorerVersion version = KeptScorerVersions.findVersion(previous, request.getDigest())
                 .orElse(ScorerVersion.newBuilder()
@@ -75,7 +73,6 @@ final class ScorerChanges {
 
     static void removeVersion(ClusterState.Builder topology, long digest) {
         ClusterState previous = topology.build();
-        FeatureGate.V0_5.requireOpen(previous, "removing scorers");
         check(
                 digest != previous.getScorerDigest(),
                 "scorer_digest=%s is active; activate another version first",

@@ -90,7 +90,7 @@ class AuditTrailTest {
 
     @Test
     void hasOnlyTheRuleChangesFromBeforeTheUpgrade() {
-        var upgraded = TestCluster.createUnfinalized(1, 0);
+        var upgraded = TestCluster.createWithoutClusterVersion();
         upgraded.upsert("ivory");
         upgraded.callSuccessfully(
                 CatalogRequest.newBuilder().setCreateToken(ALICE).build());

@@ -57,14 +57,14 @@ class MatcherUpgradeTest {
         unfinalized.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(unfinalized.pin("coordinator-0"))
                 .extracting(Pin::ruleVersion, Pin::matchingVersion)
-                .containsExactly(1L, 4);
+                .containsExactly(1L, 5);
 
         unfinalized.finalizeUpgrade();
         unfinalized.scheduler.runFor(Duration.ofSeconds(5));
 
         assertThat(unfinalized.pin("coordinator-0"))
                 .extracting(Pin::ruleVersion, Pin::matchingVersion)
-                .containsExactly(2L, 5);
+                .containsExactly(MatchingVersion.LATEST.getNumber() - 4L, MatchingVersion.LATEST.getNumber());
     }
 
     @Test

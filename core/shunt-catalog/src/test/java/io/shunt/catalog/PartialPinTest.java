@@ -18,9 +18,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,21 +123,6 @@ class PartialPinTest {
         for (int index = 0; index < 20; index++) {
             assertThat(runRound(LEAF_ID)).containsOnlyKeys(PIN_SCOPE_SCREENS);
         }
-    }
-
-    @Test
-    void relaysGiveNoPartialPinBeforeTheUpgradeIsFinalized() {
-        cluster = TestCluster.createUnfinalized(3, 0, 70);
-        startGroupAndDelayTransfers();
-        changeGroup();
-        List<PinScope> sentScopes = new ArrayList<>();
-        cluster.network.observe((_, _, envelope) ->
-                sentScopes.add(envelope.getCatalog().getPinReply().getScope()));
-
-        runRound(LEAF_ID);
-
-        assertThat(runRound(ROOT_ID)).containsOnlyKeys(PIN_SCOPE_SCREENS);
-        assertThat(sentScopes).containsOnly(PIN_SCOPE_ALL);
     }
 
     private void changeGroup() {

@@ -127,8 +127,7 @@ final class ProposalFixture {
     }
 
     List<BackupPage> createBackup() {
-        List<GetBackupPage> selections = new ArrayList<>(BackupSections.listRequests(
-                cluster.pin("coordinator-0").topology().getState()));
+        List<GetBackupPage> selections = new ArrayList<>(BackupSections.listRequests());
         selections.add(GetBackupPage.getDefaultInstance());
         return selections.stream()
                 .map(selection -> cluster.callSuccessfully(

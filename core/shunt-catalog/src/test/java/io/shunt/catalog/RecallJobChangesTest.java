@@ -2,7 +2,6 @@ package io.shunt.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.api.ErrorCode;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -25,8 +24,8 @@ class RecallJobChangesTest {
     private CatalogState state = createState(List.of(RUNNING_JOB));
 
     @Test
-    void nothingAboutAJobIsStoredBeforeTheUpgradeIsFinalized() {
-        var cluster = TestCluster.createUnfinalized(3, 1);
+    void changeAndControllerEachStartAJob() {
+        var cluster = new TestCluster(3, 1, 1);
         TokenGrant controller = TestCluster.createGrant("belt", TokenRole.CONTROLLER);
         cluster.callSuccessfully(
                 CatalogRequest.newBuilder().setCreateToken(controller).build());
@@ -38,10 +37,6 @@ class RecallJobChangesTest {
                         .setJobId(-1)
                         .setStart(RecallJobSpec.newBuilder().setSinceVersion(version)))
                 .build();
-
-        cluster.assertRefused(change, ErrorCode.VERSION_CONFLICT, "finalize-upgrade");
-        assertThat(callAs(cluster, controller, start).getFailure().getMessage()).contains("finalize-upgrade");
-        cluster.finalizeUpgrade();
 
         assertThat(callAs(cluster, controller, start).getRecallJob().getId()).isEqualTo(-1);
         long changeVersion = cluster.callSuccessfully(change).getVersion();

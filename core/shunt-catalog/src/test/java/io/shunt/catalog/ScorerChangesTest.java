@@ -62,17 +62,6 @@ class ScorerChangesTest {
     }
 
     @Test
-    void storesNoVersionListBeforeTheUpgradeIsFinalized() {
-        state = state.toBuilder().setClusterVersion(ProtocolVersions.V0_4).build();
-
-        activateVersion(2, "risk");
-
-        assertThat(state.getScorerVersionsList()).isEmpty();
-        assertThatThrownBy(() -> publishVersion(3, "risk")).hasMessageContaining("finalize-upgrade");
-        assertThatThrownBy(() -> removeVersion(1)).hasMessageContaining("finalize-upgrade");
-    }
-
-    @Test
     void aSecondOperatorConfirmsEachVersionThatTheWorkersWouldLoad() {
         state = state.toBuilder().setRequireSecondOperator(true).build();
         ClusterState initial = state;

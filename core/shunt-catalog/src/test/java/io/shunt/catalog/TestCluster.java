@@ -130,8 +130,9 @@ public final class TestCluster {
         return new TestCluster(replicaCount, workerCount, 2, 1, ProtocolVersions.RELEASE.minVersion());
     }
 
-    static TestCluster createUnfinalized(int replicaCount, int workerCount, int coordinatorCount) {
-        return new TestCluster(replicaCount, workerCount, coordinatorCount, 1, ProtocolVersions.V0_4);
+    /** Returns a cluster whose stored state is that of a release before 0.5.0. */
+    static TestCluster createWithoutClusterVersion() {
+        return new TestCluster(1, 0, 2, 1, 0);
     }
 
     void finalizeUpgrade() {

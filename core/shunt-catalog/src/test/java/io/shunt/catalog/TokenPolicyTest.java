@@ -122,4 +122,17 @@ class TokenPolicyTest {
                 .setExpiresAtMillis(fixture.getTime().plus(lifetime).toEpochMilli())
                 .build();
     }
+
+    @Test
+    void plainCreationTakesNoExpiry() {
+        TokenGrant expiring = ProposalFixture.ALICE.toBuilder()
+                .setExpiresAtMillis(Long.MAX_VALUE)
+                .build();
+
+        new TestCluster(1, 0, 1)
+                .assertRefused(
+                        CatalogRequest.newBuilder().setCreateToken(expiring).build(),
+                        ErrorCode.INVALID_ARGUMENT,
+                        "expires_at_millis");
+    }
 }

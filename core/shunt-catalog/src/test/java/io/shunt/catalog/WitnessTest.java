@@ -9,7 +9,6 @@ import io.shunt.catalog.witness.QuorumGate;
 import io.shunt.catalog.witness.WitnessFile;
 import io.shunt.catalog.witness.WitnessQuorum;
 import io.shunt.catalog.witness.WitnessStore;
-import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
@@ -371,7 +370,7 @@ class WitnessTest {
                 .readRecord();
 
         assertThat(record.getHighestVersion()).isEqualTo(20);
-        assertThat(record.getTopology().getClusterVersion()).isEqualTo(ProtocolVersions.V0_4);
+        assertThat(record.getTopology().getClusterVersion()).isEqualTo(5);
         assertThat(record.getTopology().getTokensList())
                 .map(TokenGrant::getName)
                 .containsExactly("admin", "fixture");

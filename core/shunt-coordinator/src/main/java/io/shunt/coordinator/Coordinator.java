@@ -8,7 +8,6 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.CatalogGateway;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ScanWriter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
@@ -226,7 +225,6 @@ public final class Coordinator implements Component {
                 engine.submit(request);
             }
             case CATALOG -> {
-                checkBackupClient(request);
                 catalog.forward(
                         message.getCatalog(),
                         grant,
@@ -257,17 +255,6 @@ public final class Coordinator implements Component {
             case KIND_NOT_SET ->
                 throw ShuntException.invalidArgument(
                         "the request is of a later release; upgrade every node, and run: shunt cluster finalize-upgrade");
-        }
-    }
-
-    /** A client of 0.4.0 does not ask for the pages of the proposals and the audit trail. */
-    private void checkBackupClient(ClientRequest request) {
-        if (request.message().getCatalog().hasGetBackupPage()
-                && FeatureGate.V0_5.isOpen(engine.getTopology().getState())
-                && !FeatureGate.V0_5.isOpen(request.key().client())) {
-            throw new ShuntException(
-                    ErrorCode.VERSION_CONFLICT,
-                    "a backup by this client would lack the proposals and the audit trail; use the command line of 0.5.0 or later");
         }
     }
 

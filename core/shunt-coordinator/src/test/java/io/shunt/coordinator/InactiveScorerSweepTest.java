@@ -2,7 +2,6 @@ package io.shunt.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.RowVerdictCodec;
@@ -69,15 +68,6 @@ class InactiveScorerSweepTest {
     void refusesADigestThatCannotServeTheRules() {
         assertThat(sweep(9).getFailure().getMessage()).contains("do not keep scorer_digest=0000000000000009");
         assertThat(sweep(8).getFailure().getMessage()).contains("must begin with the active [risk]");
-    }
-
-    @Test
-    void refusesADigestBeforeTheUpgradeIsFinalized() {
-        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
-                .setClusterVersion(ProtocolVersions.V0_4)
-                .build());
-
-        assertThat(sweep(DIGEST).getFailure().getMessage()).contains("finalize-upgrade");
     }
 
     private Response sweep(long digest) {

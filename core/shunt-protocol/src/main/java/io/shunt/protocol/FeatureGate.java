@@ -10,7 +10,7 @@ import io.shunt.protocol.wire.ClusterState;
  * deletes the constant, and with it each use. See docs/compatibility.md.
  */
 public enum FeatureGate {
-    V0_5(ProtocolVersions.V0_5);
+    V0_6(ProtocolVersions.V0_6);
 
     private final int minVersion;
 

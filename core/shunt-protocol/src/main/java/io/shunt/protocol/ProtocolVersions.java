@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
  * highest that both ends support. The <em>cluster version</em> is one that every member supports. See docs/compatibility.md.
  */
 public record ProtocolVersions(int minVersion, int maxVersion) {
-    /** Release 0.4.0, the first that negotiates. */
-    public static final int V0_4 = 5;
-
     public static final int V0_5 = 6;
 
-    public static final ProtocolVersions RELEASE = new ProtocolVersions(V0_4, V0_5);
+    public static final int V0_6 = 7;
+
+    public static final ProtocolVersions RELEASE = new ProtocolVersions(V0_5, V0_6);
 
     /** Returns the highest version that {@code peer} supports too. */
     public OptionalInt negotiateVersion(ProtocolVersions peer) {

@@ -13,18 +13,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FeatureGateTest {
     /** Epoch 0 is a cluster file, and cluster version 0 is the state of 0.3.0. */
     @ParameterizedTest
-    @CsvSource({"1, 0, false", "1, 5, false", "1, 6, true", "0, 6, false"})
+    @CsvSource({"1, 0, false", "1, 6, false", "1, 7, true", "0, 7, false"})
     void opensOnceTheCatalogHasItsClusterVersion(long epoch, int clusterVersion, boolean isExpectedOpen) {
-        assertThat(FeatureGate.V0_5.isOpen(createState(epoch, clusterVersion))).isEqualTo(isExpectedOpen);
+        assertThat(FeatureGate.V0_6.isOpen(createState(epoch, clusterVersion))).isEqualTo(isExpectedOpen);
     }
 
     @Test
     void refusalNamesTheFeatureAndTheCommand() {
-        assertThatThrownBy(() -> FeatureGate.V0_5.requireOpen(createState(1, ProtocolVersions.V0_4), "a proposal"))
+        assertThatThrownBy(() -> FeatureGate.V0_6.requireOpen(createState(1, ProtocolVersions.V0_5), "a proposal"))
                 .isInstanceOfSatisfying(
                         ShuntException.class,
                         refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.VERSION_CONFLICT))
-                .hasMessageContainingAll("a proposal needs cluster_version=6", "shunt cluster finalize-upgrade");
+                .hasMessageContainingAll("a proposal needs cluster_version=7", "shunt cluster finalize-upgrade");
     }
 
     private static ClusterState createState(long epoch, int clusterVersion) {

@@ -9,9 +9,9 @@ import java.util.stream.Stream;
  */
 public enum MatchingVersion {
     /** That of release 0.3.0, and of every rule version that it or an earlier release stored. */
-    V3(3, ProtocolVersions.V0_4),
+    V3(3, ProtocolVersions.V0_5),
     /** Adds decoded text, short and truncated names, and later HS headings. A hazard class is no UN number. */
-    V4(4, ProtocolVersions.V0_4),
+    V4(4, ProtocolVersions.V0_5),
     /** Adds abbreviated words and transliterated umlauts of names. */
     V5(5, ProtocolVersions.V0_5);
 

@@ -106,7 +106,6 @@ class MatchingVersionTest {
 
     @Test
     void clusterUsesVersion5OnlyOnceItsUpgradeIsFinalized() {
-        assertThat(MatchingVersion.getNewestAllowed(ProtocolVersions.V0_4)).isEqualTo(MatchingVersion.V4);
         assertThat(MatchingVersion.getNewestAllowed(ProtocolVersions.V0_5)).isEqualTo(MatchingVersion.V5);
     }
 

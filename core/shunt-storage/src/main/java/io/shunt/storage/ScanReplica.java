@@ -2,7 +2,6 @@ package io.shunt.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;
@@ -200,9 +199,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         topology = newTopology;
         store.window.update(topology);
         store.copyThrottle.setTopology(topology);
-        if (FeatureGate.V0_5.isOpen(topology.getState())) {
-            store.state.raiseFormatVersion();
-        }
+        store.state.raiseFormatVersion();
         if (!topology.getState().getGroupsList().equals(previous.getState().getGroupsList())) {
             updateReplicas(previous);
             store.setOnlyReplica(

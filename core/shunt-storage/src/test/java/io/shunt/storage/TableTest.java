@@ -24,14 +24,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables replace old segments without changing what any read returns. They have columns from cluster version 6. */
-@ParameterizedClass
-@ValueSource(ints = {5, ProtocolVersions.V0_5})
+/** Tables replace old segments without changing what any read returns. */
 class TableTest {
     private static final Duration RETENTION = Duration.ofHours(2);
     /** These take a little more than the segments of one table. */
@@ -41,15 +37,11 @@ class TableTest {
     private final List<EncodedScan> scans = new ArrayList<>();
     private TestCluster cluster;
 
-    @Parameter
-    private int clusterVersion;
-
     @Test
-    void tableHasColumnsAndTheStateANewFormatOnlyAfterTheFinalization() throws IOException {
+    void tableHasColumnsAndTheStateTheirFormat() throws IOException {
         storeScans(1);
         compact();
         MemoryDisk disk = cluster.get(0).disk;
-        boolean isFinalized = clusterVersion == ProtocolVersions.V0_5;
         Set<RowKey> columnKeys = new HashSet<>();
         var visitor = new SliceSource.RowVisitor() {
             @Override
@@ -69,11 +61,8 @@ class TableTest {
         cluster.get(0).replica.readPage(ScanSlice.newBuilder().setRange(range).build(), visitor, _ -> {});
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(columnKeys)
-                .isEqualTo(Set.copyOf(isFinalized ? TestCluster.getKeys(scans.subList(10, 400)) : List.of()));
-        assertThat(new StateFiles(disk).read())
-                .hasSize(2)
-                .allMatch(state -> state.getFormatVersion() == (isFinalized ? 4 : 3));
+        assertThat(columnKeys).isEqualTo(Set.copyOf(TestCluster.getKeys(scans.subList(10, 400))));
+        assertThat(new StateFiles(disk).read()).hasSize(2).allMatch(state -> state.getFormatVersion() == 4);
     }
 
     @Test
@@ -286,7 +275,7 @@ class TableTest {
         cluster = new TestCluster(1, replicaCount, replicaCount);
         cluster.waitUntilAllReady();
         cluster.setRetention(RETENTION);
-        cluster.setClusterVersion(clusterVersion);
+        cluster.setClusterVersion(ProtocolVersions.V0_5);
     }
 
     /** Every hundredth scan is of the second station, if there is one. */

@@ -1,14 +1,12 @@
 package io.shunt.decisionlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.RuleStatistics;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
-import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.query.execution.result.Decisions.QueryType;
 import java.time.Duration;
@@ -27,9 +25,7 @@ class StatisticsTest {
     private final TestCluster cluster = new TestCluster(2).startCoordinator();
 
     @BeforeEach
-    void finalizeUpgrade() {
-        setClusterVersion(ProtocolVersions.V0_5);
-    }
+    void finalizeUpgrade() {}
 
     @Test
     void countsAScanOnceAcrossResendsGroupsAndTheSpool() {
@@ -149,25 +145,12 @@ class StatisticsTest {
     }
 
     @Test
-    void isRefusedUntilTheUpgradeIsFinalized() {
-        setClusterVersion(ProtocolVersions.V0_4);
-
-        assertThatThrownBy(() -> cluster.getStatistics(null, null)).hasMessageContaining("finalize-upgrade");
-    }
-
-    @Test
     void isAnsweredByACoordinatorWithoutAPinnedTopology() {
         recordScans(QueryType.SCREEN, BANNED, cluster.createScan(0, "P"));
         cluster.runFor(Duration.ofSeconds(1));
         cluster.startCoordinator(/* hasPinned= */ false);
 
         assertThat(cluster.getStatistics(null, null).ruleCounts()).isEqualTo(Map.of("ban", 1L));
-    }
-
-    private void setClusterVersion(int version) {
-        cluster.publishTopology(cluster.topology.getState().toBuilder()
-                .setEpoch(cluster.topology.getEpoch() + 1)
-                .setClusterVersion(version));
     }
 
     private void recordScans(QueryType type, Match match, Scan... scans) {

@@ -8,7 +8,6 @@ import io.shunt.api.Limits;
 import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.scorer.ScorerRegistration;
 import io.shunt.node.config.ScorerConfig;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
@@ -177,14 +176,13 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
         if (topology.getEpoch() == 0 || isAdoptionPending) {
             return;
         }
-        boolean couldFetch = canFetch();
         state = topology.getState();
         Set<Long> previousDigests = keptDigests;
         keptDigests = KeptScorerVersions.listVersions(state).stream()
                 .map(version -> resolveAlias(version.getDigest()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         boolean isActivation = !Objects.equals(activeDigest, digest);
-        if (!isActivation && keptDigests.equals(previousDigests) && couldFetch == canFetch()) {
+        if (!isActivation && keptDigests.equals(previousDigests)) {
             return;
         }
         activeDigest = digest;
@@ -201,10 +199,6 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
         }
     }
 
-    private boolean canFetch() {
-        return fetcher != null && FeatureGate.V0_5.isOpen(state);
-    }
-
     private void keepVersion(long digest) {
         Optional.ofNullable(unloadTimerByDigest.remove(digest)).ifPresent(Cancellable::cancel);
         if (!scorersByDigest.containsKey(digest)) {
@@ -212,10 +206,9 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
         }
     }
 
-    /** Before cluster version 6, the topology does not list the previous version, which must stay for a rollback. */
     private void dropVersion(long digest) {
         Optional.ofNullable(acquisitionByDigest.remove(digest)).ifPresent(ScorerAcquisition::cancel);
-        if (FeatureGate.V0_5.isOpen(state) && scorersByDigest.containsKey(digest)) {
+        if (scorersByDigest.containsKey(digest)) {
             unloadTimerByDigest.put(digest, loop.schedule(UNLOAD_DELAY_NANOS, () -> unloadVersion(digest)));
         }
     }
@@ -255,7 +248,7 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
 
     @Override
     public @Nullable ScorerFetcher findFetcher() {
-        return canFetch() ? fetcher : null;
+        return fetcher;
     }
 
     @Override

@@ -148,17 +148,6 @@ class ScorerDistributionTest {
     }
 
     @Test
-    void sendsNoPackageMessageBeforeTheUpgradeIsFinalized() {
-        List<String> senderIds = new ArrayList<>();
-        var _ = network.observe((senderId, _, _) -> senderIds.add(senderId));
-        state.setClusterVersion(ProtocolVersions.V0_4).setScorerDigest(digest);
-        announceTopology();
-
-        assertThat(sendChunk(0).getFailure().getMessage()).contains("finalize-upgrade");
-        assertThat(senderIds).isEmpty();
-    }
-
-    @Test
     void aWorkerWithAnEmptyOrDamagedDiskObtainsTheActiveVersion() throws IOException {
         uploadPackage();
         publishVersion();

@@ -11,7 +11,6 @@ import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;
-import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.StoredVersion;
@@ -61,12 +60,7 @@ public final class CatalogCommand {
     /** Returns the backup's newest version. */
     private static long writePages(ShuntClient client, Path file) throws IOException {
         try (OutputStream output = Files.newOutputStream(file)) {
-            ClusterState topology = WireClient.of(client)
-                    .callCatalog(
-                            CatalogRequest.newBuilder().setGetTopology(true).build(), PAGE_TIMEOUT)
-                    .join()
-                    .getTopology();
-            for (GetBackupPage section : BackupSections.listRequests(topology)) {
+            for (GetBackupPage section : BackupSections.listRequests()) {
                 copyPage(client, section, output);
             }
             long version = 0;

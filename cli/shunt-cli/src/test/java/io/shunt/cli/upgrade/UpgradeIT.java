@@ -235,9 +235,7 @@ class UpgradeIT {
                 .doesNotContain("finalize-upgrade"));
         assertThat(requireSuccess(runPrevious("rules", "export"))).contains(MATCHER_RULE.id());
         Path backupFile = scratchDirectory.resolve("backup");
-        assertThat(runPrevious("catalog", "backup", backupFile.toString()).errors())
-                .contains("command line of 0.5.0");
-        assertThat(backupFile).doesNotExist();
+        requireSuccess(runPrevious("catalog", "backup", backupFile.toString()));
         requireSuccess(runCurrent("catalog", "backup", backupFile.toString()));
         TestCluster.waitUntilAsserted(() -> {
             CommandResult feed = runPrevious("decisions", "follow", "--until-now");

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.shunt.protocol.ClusterSetting;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.AuditRecord;
@@ -45,7 +45,6 @@ public final class AuditEvents {
     private final CommandOrigin origin;
     private final List<AuditRecord> events = new ArrayList<>();
 
-    /** Collects no event while {@code after} is below cluster version 6, because release 0.4.0 would drop them. */
     public AuditEvents(ClusterState before, ClusterState after, CommandOrigin origin) {
         this.before = before;
         this.after = after;
@@ -59,8 +58,9 @@ public final class AuditEvents {
                 .build();
     }
 
+    /** The trail starts at the stored cluster version of 0.5.0, so every replay of an older log numbers the events alike. */
     public List<AuditRecord> getEvents() {
-        return FeatureGate.V0_5.isOpen(after) ? events : List.of();
+        return after.getClusterVersion() >= ProtocolVersions.V0_5 ? events : List.of();
     }
 
     public void addEvent(String type, String subject, String details) {

@@ -3,7 +3,6 @@ package io.shunt.catalog.backup;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.audit.AuditLog;
 import io.shunt.catalog.proposal.Proposals;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
@@ -14,13 +13,11 @@ import java.util.List;
 public final class BackupSections {
     private BackupSections() {}
 
-    /** Returns the requests for the pages that a backup of {@code topology} starts with. */
-    public static List<GetBackupPage> listRequests(ClusterState topology) {
-        return !FeatureGate.V0_5.isOpen(topology)
-                ? List.of()
-                : List.of(
-                        GetBackupPage.newBuilder().setAudit(true).build(),
-                        GetBackupPage.newBuilder().setProposals(true).build());
+    /** Returns the requests for the pages that a backup starts with. */
+    public static List<GetBackupPage> listRequests() {
+        return List.of(
+                GetBackupPage.newBuilder().setAudit(true).build(),
+                GetBackupPage.newBuilder().setProposals(true).build());
     }
 
     public static boolean isSection(BackupPage page) {
@@ -29,7 +26,7 @@ public final class BackupSections {
 
     public static BackupPage createPage(CatalogState state, GetBackupPage request) {
         BackupPage.Builder page = BackupPage.newBuilder()
-                .setFormatVersion(state.getFormatVersion())
+                .setFormatVersion(CatalogState.FORMAT_VERSION)
                 .setTopology(state.topology());
         return (request.hasAudit()
                         ? page.setAudit(state.audit().encode())

@@ -10,7 +10,6 @@ import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
@@ -50,7 +49,7 @@ public final class Backups {
                     "after_version=%d, expected less than the active version %d".formatted(afterVersion, lastVersion));
         }
         BackupPage.Builder page = BackupPage.newBuilder()
-                .setFormatVersion(state.getFormatVersion())
+                .setFormatVersion(CatalogState.FORMAT_VERSION)
                 .setTopology(state.topology().toBuilder().clearRecallJobs());
         long byteCount = 0;
         for (StoredVersion stored : state.listVersions(afterVersion, lastVersion)) {
@@ -68,9 +67,6 @@ public final class Backups {
             CatalogState state, HistoryLimits limits, RestoreOptions options, BackupPage page, long wallTimeMillis) {
         CatalogState.checkFormatVersion(page.getFormatVersion());
         ProtocolVersions.RELEASE.checkClusterVersion(page.getTopology().getClusterVersion());
-        if (page.getFormatVersion() > state.getFormatVersion()) {
-            FeatureGate.V0_5.requireOpen(state.topology(), "a backup with format_version=" + page.getFormatVersion());
-        }
         if (BackupSections.isSection(page)) {
             return restoreSection(state, limits, options, page);
         }

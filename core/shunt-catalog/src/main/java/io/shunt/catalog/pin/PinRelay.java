@@ -3,7 +3,6 @@ package io.shunt.catalog.pin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.catalog.CatalogMessages;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.PinListener;
 import io.shunt.protocol.Topology;
@@ -134,11 +133,7 @@ public final class PinRelay {
         private void answerRequests(Pin pin, PinScope scope) {
             unansweredRoundCount -= isAnswered ? 0 : 1;
             isAnswered = true;
-            // A coordinator of 0.4.0 would take a partial pin for the end of its round.
-            if (scope == PinScope.PIN_SCOPE_ALL
-                    || FeatureGate.V0_5.isOpen(pin.topology().getState())) {
-                requests.forEach((peer, request) -> sendReply(peer, request, pin, scope));
-            }
+            requests.forEach((peer, request) -> sendReply(peer, request, pin, scope));
             scheduleRound();
         }
     }

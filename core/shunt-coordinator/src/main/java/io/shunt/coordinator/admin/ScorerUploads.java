@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.coordinator.AdminHandler;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.PackageChunks;
@@ -80,7 +79,6 @@ public final class ScorerUploads implements Component, AdminHandler {
             throw new ShuntException(
                     ErrorCode.PERMISSION_DENIED, "token name=" + grant.getName() + " lacks role=operator");
         }
-        FeatureGate.V0_5.requireOpen(topology.getState(), "publishing scorers");
         PackageChunks.validateChunk(chunk);
         if (callById.size() >= MAX_CALL_COUNT) {
             throw new ShuntException(

@@ -3,7 +3,6 @@ package io.shunt.query.plan;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.ScorerSet;
@@ -79,7 +78,6 @@ public record Snapshot(
      * keep those, and they begin with the names of this snapshot, on which its rules may depend.
      */
     public Snapshot withScorers(Topology topology, long digest) {
-        FeatureGate.V0_5.requireOpen(topology.getState(), "naming a scorer digest");
         ScorerVersion version = KeptScorerVersions.getVersion(topology.getState(), digest);
         List<String> names = version.getNamesList();
         if (Collections.indexOfSubList(names, scorerNames) != 0) {

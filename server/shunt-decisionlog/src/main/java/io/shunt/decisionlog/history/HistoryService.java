@@ -7,7 +7,6 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.coordinator.AdminHandler;
 import io.shunt.decisionlog.FeedClock;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.codec.Failures;
@@ -109,11 +108,8 @@ public final class HistoryService implements Component, AdminHandler {
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
         long deadlineNanos = loop.nanoTime() + timeoutNanos - Math.min(timeoutNanos / 8, MILLISECONDS.toNanos(500));
-        // A coordinator that has just started has no topology, and any may not know yet that the upgrade is finalized.
-        boolean needsPin = request.hasFeed()
-                ? topology.getEpoch() == 0
-                : request.hasStatistics() && !FeatureGate.V0_5.isOpen(topology.getState());
-        if (needsPin) {
+        // A coordinator that has just started has no topology.
+        if (request.hasFeed() && topology.getEpoch() == 0) {
             pinTopology(
                     deadlineNanos,
                     () -> startRequest(request, grant, timeoutNanos, deadlineNanos, onResponse, onFailure),
@@ -163,9 +159,7 @@ public final class HistoryService implements Component, AdminHandler {
         }
     }
 
-    /** Throws before the upgrade is finalized, because a node of 0.4.0 would take the search for that of a parcel. */
     private DecisionsRequest createMatchSearch() {
-        FeatureGate.V0_5.requireOpen(topology.getState(), "a read of rule statistics");
         return DecisionsRequest.newBuilder()
                 .setSearchId(loop.random().nextLong())
                 .setIsParcelLookup(true)
