@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Recalls whose joins and result have different rule versions, with a shadow rule on the {@code on_demand} scorer {@code image}.
@@ -53,6 +54,22 @@ class OnDemandRecallTest {
 
         // The preview has left no verdict of other scores in the cache.
         assertRows(cluster.sweep(60_000), 1, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"adaptive", "score-first", "switch-order"})
+    void previewTakesNoVerdictOfOtherScorersForARowThatNeedsAScore(String policy) {
+        startCluster(policy, 8_000_000, 300);
+        assertRows(cluster.sweep(60_000), 1, 1);
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.scorerByDigest.put(6L, StandInScorer.createWithoutCost("risk")));
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(2)
+                .setScorerDigest(6)
+                .build());
+
+        assertRows(sendRecall(RecallQuery.newBuilder().setProposal(ByteString.copyFromUtf8("version 2"))), 1, 2);
     }
 
     /** With a large catalog, the delta rebases the verdicts. A recall of over 4,096 rows archives them. */

@@ -86,6 +86,8 @@ public final class VersionSwitch {
 
     private void restartRow(Row row, long nowNanos) {
         row.demand = null;
+        // The verdict of other scorers has seen no on_demand score, for which the row may have been reopened.
+        row.defersJoin = false;
         row.reopenedDiscardCount = pipeline.getHistory().getDiscardCount();
         pipeline.addToBacklog();
         pipeline.startRow(row, nowNanos);

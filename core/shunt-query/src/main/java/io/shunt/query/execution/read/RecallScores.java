@@ -25,7 +25,7 @@ final class RecallScores {
 
     /**
      * Returns work for a background thread, which gives the needed scorers of the next such rows by their indexes, or none after
-     * the last row. No row may change until it has ended.
+     * the last row. No row may change until it has ended. The following search checks those rows again.
      */
     Supplier<Map<Integer, NeededScores>> createSearch(
             RowPipeline pipeline, BiFunction<ScanFields, ScorerDemand, NeededScores> findNeededScores) {
@@ -49,6 +49,9 @@ final class RecallScores {
                         || !row.getKnownScorers().containsAll(needed.comparedScorers())) {
                     scorersByRowIndex.put(row.index, needed);
                 }
+            }
+            if (!scorersByRowIndex.isEmpty()) {
+                nextRowIndex = scorersByRowIndex.keySet().iterator().next();
             }
             return scorersByRowIndex;
         };
