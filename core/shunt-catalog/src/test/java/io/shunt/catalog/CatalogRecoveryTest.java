@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
+import io.shunt.api.RuleMatcher;
+import io.shunt.api.Scan;
+import io.shunt.api.Verdict;
 import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.catalog.distribution.RuleSubscription;
@@ -13,6 +16,9 @@ import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.BackupPage;
@@ -22,21 +28,26 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
+import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetHistory;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.VersionDelta;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.rules.DeltaIndex;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -309,6 +320,44 @@ class CatalogRecoveryTest {
         }
 
         assertThat(listVersions()).containsExactly(1_000_000_001_001L, 1L);
+    }
+
+    @Test
+    void recallTakesLostVersionsToHaveClearedEveryScan() {
+        loseCatalog(List.of());
+        call(createRestore(RestoreOptions.newBuilder()));
+        long nextVersion = cluster.upsert("next");
+
+        assertThat(findMildestIvoryVerdict(1, nextVersion)).isEqualTo(Verdict.CLEAR);
+        assertThat(findMildestIvoryVerdict(RECOVERED_VERSION, nextVersion)).isEqualTo(Verdict.BLOCK);
+    }
+
+    @Test
+    void recallTakesTheNumbersThatALosslessRecoverySkipsForNoVersions() {
+        RecoveryResult result = cluster.await(cluster.startRecovery("catalog-0", null));
+        assertThat(result.getFailure().getMessage()).isEmpty();
+        cluster.scheduler.runFor(Duration.ofSeconds(15));
+        long nextVersion = cluster.upsert("next");
+
+        assertThat(nextVersion).isGreaterThan(1_000);
+        assertThat(findMildestIvoryVerdict(1, nextVersion)).isEqualTo(Verdict.BLOCK);
+    }
+
+    private Verdict findMildestIvoryVerdict(long fromVersion, long toVersion) {
+        ByteString delta = call(CatalogRequest.newBuilder()
+                        .setGetDelta(GetDelta.newBuilder()
+                                .setFromVersion(fromVersion)
+                                .setToVersion(toVersion)
+                                .setMaxBytes(1 << 20)))
+                .getPayload();
+        ScanFields scan = ScanCodec.locateFields(ScanCodec.encode(Scan.builder("intake-0", "1", Instant.EPOCH, "P")
+                .description("ivory")
+                .build()));
+        List<DeltaIndex.Form> forms = DeltaIndex.compile(
+                        CatalogCodec.parse(VersionDelta.parser(), delta), List.of("risk"), Long.MAX_VALUE, () -> {})
+                .findForms(scan, new int[1]);
+        return new DeltaIndex.CountedMatch(new RuleMatcher.Match(Verdict.BLOCK, List.of("ivory"), List.of(), false), 1)
+                .findMildestVerdict(forms, toVersion, fromVersion, toVersion);
     }
 
     @Test

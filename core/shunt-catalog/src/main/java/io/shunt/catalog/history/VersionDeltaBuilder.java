@@ -5,6 +5,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.recovery.Lineages;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.RuleDelta;
@@ -58,8 +59,13 @@ public final class VersionDeltaBuilder {
                         .sum());
         var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
         for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
-            if (version.getInfo().getMatchingVersion() != 0) {
-                builder.renewAllForms(version.getInfo().getVersion());
+            VersionInfo info = version.getInfo();
+            if (info.getAuthor().equals(Lineages.RECOVERY_AUTHOR)) {
+                // A lost version may have cleared any scan, so the skipped numbers count as versions without rules.
+                builder.renewAllForms(CatalogCodec.getPreviousVersion(info), info.getVersion());
+            } else if (info.getMatchingVersion() != 0) {
+                // Any rule may match other scans under a new matcher.
+                builder.renewAllForms(info.getVersion() - 1, info.getVersion());
             }
             builder.addChange(version.getDelta(), version.getInfo().getVersion());
         }
@@ -95,13 +101,13 @@ public final class VersionDeltaBuilder {
         }
     }
 
-    /** Any rule may match other scans under a new matcher, so the delta then has the whole catalog under both. */
-    private void renewAllForms(long version) {
+    /** Ends the form of every rule with {@code lastVersion}, and starts an equal one with {@code version}. */
+    private void renewAllForms(long lastVersion, long version) {
         Set<String> ids = new LinkedHashSet<>(firstTable.listIds());
         ids.addAll(openFormById.keySet());
         for (String id : ids) {
             RuleForm.Builder form = openFormById.get(id);
-            replaceForm(id, form != null ? form.getRule() : firstTable.findRule(id), version);
+            replaceForm(id, form != null ? form.getRule() : firstTable.findRule(id), lastVersion, version);
         }
     }
 
@@ -116,15 +122,15 @@ public final class VersionDeltaBuilder {
 
     private void addChange(ByteString encodedChange, long version) {
         RuleDelta change = CatalogCodec.parse(RuleDelta.parser(), encodedChange);
-        change.getDeletedIdsList().forEach(id -> replaceForm(id, ByteString.EMPTY, version));
+        change.getDeletedIdsList().forEach(id -> replaceForm(id, ByteString.EMPTY, version - 1, version));
         change.getUpsertsList()
-                .forEach(rule -> replaceForm(CatalogCodec.decodeRule(rule).id(), rule, version));
+                .forEach(rule -> replaceForm(CatalogCodec.decodeRule(rule).id(), rule, version - 1, version));
     }
 
-    private void replaceForm(String id, ByteString rule, long version) {
+    private void replaceForm(String id, ByteString rule, long lastVersion, long version) {
         RuleForm.Builder previous =
                 openFormById.put(id, RuleForm.newBuilder().setRule(rule).setFirstVersion(version));
-        closeForm(previous != null ? previous : createFirstForm(id), version - 1);
+        closeForm(previous != null ? previous : createFirstForm(id), lastVersion);
     }
 
     private RuleForm.Builder createFirstForm(String id) {
