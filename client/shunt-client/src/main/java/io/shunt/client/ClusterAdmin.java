@@ -179,8 +179,9 @@ public final class ClusterAdmin {
     }
 
     /**
-     * Raises the cluster version to what every member supports, and returns it. Nodes of an older release cannot join
-     * afterwards. It fails with {@code VERSION_CONFLICT} if the outcome depends on an unreachable member, and is safe to repeat.
+     * Raises the cluster version to what every member supports, and returns it once queries use that version's matcher. Nodes
+     * of an older release cannot join afterwards. It fails with {@code VERSION_CONFLICT} while only some members are known to
+     * support a higher version, and is safe to repeat.
      */
     public CompletableFuture<Integer> finalizeUpgrade(Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
@@ -191,9 +192,6 @@ public final class ClusterAdmin {
 
     private CompletableFuture<Integer> raiseClusterVersion(FleetStatus status, Deadline deadline) {
         int version = new UpgradeProgress(status).selectClusterVersion();
-        if (version == status.getClusterVersion()) {
-            return CompletableFuture.completedFuture(version);
-        }
         CatalogRequest request = CatalogRequest.newBuilder()
                 .setFinalizeUpgrade(version)
                 .setBaseEpoch(status.getTopologyEpoch())

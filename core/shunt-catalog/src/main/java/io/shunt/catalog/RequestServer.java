@@ -11,6 +11,7 @@ import io.shunt.catalog.audit.AuditEvents;
 import io.shunt.catalog.distribution.Activator;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.history.HistoryLimits;
+import io.shunt.catalog.history.MatcherUpgrade;
 import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.proposal.ProposalEvaluator;
 import io.shunt.catalog.witness.WitnessBarrier;
@@ -208,7 +209,8 @@ final class RequestServer {
                 forget(call);
             } else if (call.heldResponse != null
                     && call.awaitedVersion <= state.activeVersion()
-                    && replica.barrier().hasRecordedEpoch(call.awaitedEpoch)) {
+                    && replica.barrier().hasRecordedEpoch(call.awaitedEpoch)
+                    && !awaitsMatcher(call.forwarded.getRequest(), call.heldResponse)) {
                 finish(call, call.heldResponse);
             } else if (CatalogCodec.isWrite(call.forwarded.getRequest())
                     && !(replica.isLeader() && replica.isCurrent())) {
@@ -460,6 +462,13 @@ final class RequestServer {
             writeQueue.add(write);
             update();
         });
+    }
+
+    /** A finalization or a restore is done once queries use the newest matcher, because its caller goes on with a recall. */
+    private boolean awaitsMatcher(CatalogRequest request, CatalogResponse response) {
+        return (request.hasFinalizeUpgrade() || request.hasRestoreBackupPage())
+                && !response.hasFailure()
+                && MatcherUpgrade.isPending(replica.getState());
     }
 
     private void awaitBarrier(Call call, CatalogResponse response) {

@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.rules.MatchingVersion;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,17 @@ class FinalizeUpgradeTest {
         assertThat(cluster.topologyById.values())
                 .extracting(topology -> topology.getState().getClusterVersion())
                 .containsOnly(VERSION);
+    }
+
+    @Test
+    void isAnsweredOnlyOnceQueriesUseTheNewMatcher() {
+        cluster.upsert("ivory");
+        // The activation then waits for its timeout.
+        var _ = cluster.network.isolate("rule-0");
+
+        cluster.finalizeUpgrade();
+
+        assertThat(cluster.pin("coordinator-0").matchingVersion()).isEqualTo(MatchingVersion.LATEST.getNumber());
     }
 
     @Test

@@ -12,22 +12,24 @@ public record UpgradeProgress(FleetStatus status) {
     private static final int MAX_LISTED_NODE_COUNT = 5;
 
     /**
-     * Returns the cluster version that every member supports. Throws {@code VERSION_CONFLICT} if that depends on an
-     * unreachable member.
+     * Returns the cluster version that every member supports. Throws {@code VERSION_CONFLICT} if only some members are
+     * known to support a higher one than the cluster has.
      */
     public int selectClusterVersion() {
-        int version = status.getNodesList().stream()
-                .filter(node -> node.getHealth() != NodeStatus.Health.UNREACHABLE)
-                .mapToInt(NodeStatus::getMaxClusterVersion)
-                .min()
-                .orElse(0);
-        if (version > status.getClusterVersion() && !listPendingNodeIds().isEmpty()) {
+        int pendingCount = listPendingNodeIds().size();
+        if (pendingCount == status.getNodesCount()) {
+            return status.getClusterVersion();
+        }
+        if (pendingCount > 0) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,
-                    "cluster_version=%d needs every member; start or remove the unreachable %s"
-                            .formatted(version, formatPendingNodeIds()));
+                    "cluster_version=%d needs every member; upgrade, start or remove the older or unreachable %s"
+                            .formatted(status.getClusterVersion() + 1, formatPendingNodeIds()));
         }
-        return Math.max(version, status.getClusterVersion());
+        return status.getNodesList().stream()
+                .mapToInt(NodeStatus::getMaxClusterVersion)
+                .min()
+                .orElseThrow();
     }
 
     /** Returns an empty string unless a node supports a higher cluster version. */

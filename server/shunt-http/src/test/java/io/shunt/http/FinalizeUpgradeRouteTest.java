@@ -48,10 +48,10 @@ class FinalizeUpgradeRouteTest {
     }
 
     @Test
-    void keepsTheVersionWhileAMemberHasTheOlderRelease() throws Exception {
+    void refusesWhileAMemberHasTheOlderRelease() throws Exception {
         FleetStatus status = sendRequestAndStatus(6, 5);
 
-        assertThat(connection.readResponse().body()).contains("\"cluster_version\":5");
+        assertThat(connection.readResponse().status()).isEqualTo(409);
         assertThat(new UpgradeProgress(status).describeNextStep()).endsWith(": rule-1");
     }
 
@@ -67,6 +67,9 @@ class FinalizeUpgradeRouteTest {
     @Test
     void repeatSucceedsDespiteAnUnreachableMember() throws Exception {
         FleetStatus status = sendRequestAndStatus(5, 0);
+        // The catalog holds its response until the matcher of an earlier attempt is active.
+        server.respond(
+                Response.newBuilder().setCatalog(CatalogResponse.newBuilder().setEpoch(4)));
 
         assertThat(connection.readResponse().body()).contains("\"cluster_version\":5");
         assertThat(new UpgradeProgress(status).describeNextStep()).isEmpty();

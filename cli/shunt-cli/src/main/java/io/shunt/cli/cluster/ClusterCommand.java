@@ -177,13 +177,12 @@ public final class ClusterCommand {
                     client.getAdmin().finalizeUpgrade(Duration.ofSeconds(30)).join();
             if (version > status.getClusterVersion()) {
                 getOut().printf("Raised the cluster version from %d to %d%n", status.getClusterVersion(), version);
+                if (status.getRuleVersion() > 0) {
+                    getOut().println("To find the parcels that a new matcher flags, run: shunt recall --since-version "
+                            + status.getRuleVersion());
+                }
             } else {
-                getOut().printf(
-                                "The cluster version stays %d; %s%n",
-                                version,
-                                status.getUpgradeNotice().isEmpty()
-                                        ? "no upgrade is pending"
-                                        : status.getUpgradeNotice());
+                getOut().printf("The cluster version stays %d; no upgrade is pending%n", version);
             }
         }
     }

@@ -28,6 +28,13 @@ public final class MatcherUpgrade {
         return MatchingVersion.getNewestAllowed(Topology.getClusterVersion(state.topology()));
     }
 
+    /** Returns whether queries still use an earlier matcher than the cluster version allows. */
+    public static boolean isPending(CatalogState state) {
+        return state.activeVersion() > 0
+                && state.getMatchingVersion(state.activeVersion())
+                        < getTargetVersion(state).getNumber();
+    }
+
     /** Called after each change of the state or of the leader. */
     public void update() {
         CatalogState state = replica.getState();
