@@ -99,22 +99,19 @@ public final class ProposalClient {
                         "proposal_id=%d is %s, expected a pending one"
                                 .formatted(id, change.proposal().state().name().toLowerCase(Locale.ROOT)));
             }
-            return CallFutures.composeResult(client.getActiveVersion(remaining.get()), version -> {
-                if (version == 0) {
-                    throw new ShuntException(ErrorCode.NO_RULE_VERSION, "the catalog has no rule version yet");
-                }
-                return client.recall(new RecallRequest(
-                                version,
-                                from,
-                                /* to= */ null,
-                                /* stations= */ null,
-                                remaining.get(),
-                                /* explain= */ false,
-                                /* includeScans= */ false,
-                                OnScoreError.FAIL,
-                                RuleChange.of(change.upsert(), change.delete()))
-                        .allowOlderVersion());
-            });
+            return Previews.previewChange(
+                    client,
+                    (version, recallTimeout) -> new RecallRequest(
+                            version,
+                            from,
+                            /* to= */ null,
+                            /* stations= */ null,
+                            recallTimeout,
+                            /* explain= */ false,
+                            /* includeScans= */ false,
+                            OnScoreError.FAIL,
+                            RuleChange.of(change.upsert(), change.delete())),
+                    remaining.get());
         });
     }
 
