@@ -23,6 +23,7 @@ import io.shunt.api.SweepRequest;
 import io.shunt.api.Verdict;
 import io.shunt.client.RecallJobs;
 import io.shunt.client.WireClient;
+import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.AdminRequest;
@@ -204,7 +205,39 @@ class RecallJobTest {
     }
 
     @Test
-    void failsIfScansExpireBeforeItHasReadThem() {
+    void endsAlthoughNewScansArriveFasterThanItReads() {
+        String recallId = simulation
+                .await(jobs.startJob(RecallJobRequest.sinceVersion(banVersion - 1), TIMEOUT))
+                .recallId();
+
+        for (int second = 0; second < 60 && readPage(recallId, null).job().state() == State.RUNNING; second++) {
+            Instant now = TO.plusNanos(simulation.getScheduler().nanoTime());
+            List<Scan> newScans = IntStream.range(0, 400)
+                    .mapToObj(index -> Scan.builder("intake-" + index % 8, "1", now, "new" + index)
+                            .description("ivory")
+                            .build())
+                    .toList();
+            simulation.await(client.api().store(newScans, TIMEOUT));
+            runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(readPage(recallId, null).job().state()).isEqualTo(State.SUCCEEDED);
+        assertThat(readRows(recallId).stream()
+                        .map(ResultRow::parcel)
+                        .filter(parcel -> parcel.startsWith("P"))
+                        .sorted()
+                        .toList())
+                .isEqualTo(listBannedParcels());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void failsIfScansExpireBeforeItHasReadThem(int leaderLeadHours) {
+        cluster.applySettings(
+                cluster.getMachine(cluster.findCatalogLeader()).getNode(),
+                FaultSettings.builder()
+                        .clockOffsetMillis(Duration.ofHours(leaderLeadHours).toMillis())
+                        .build());
         String recallId = startJob();
         awaitJob(recallId, job -> job.progress() > 0);
 

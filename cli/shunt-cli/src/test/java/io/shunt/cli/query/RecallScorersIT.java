@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.RecallJob;
+import io.shunt.api.RecallJobPage;
 import io.shunt.api.RecallJobRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
@@ -73,6 +74,7 @@ class RecallScorersIT {
                         "high: 900 800 knife",
                         "low: 1 2 knife",
                         "repaired: invalid 900 knife",
+                        "unknown: invalid 1 knife",
                         "unmatched: 1 900 socks",
                         "banned: 1 1 jade")
                 .map(line -> line.split(": ", -1))
@@ -89,7 +91,12 @@ class RecallScorersIT {
             String activeDigest = activateScorers(1, evaluation);
 
             assertThat(runJob(RecallJobRequest.sinceScorerDigest(previousDigest)))
-                    .containsExactlyInAnyOrder("raised CLEAR BLOCK", "lowered BLOCK INSPECT", "repaired CLEAR BLOCK");
+                    .containsExactlyInAnyOrder(
+                            "raised CLEAR BLOCK",
+                            "lowered BLOCK INSPECT",
+                            "repaired CLEAR BLOCK",
+                            "repaired failed",
+                            "unknown failed");
             assertThat(runJob(RecallJobRequest.sinceScorerDigest(activeDigest))).isEmpty();
             assertThat(CLUSTER.run(
                                     "recalls",
@@ -136,8 +143,11 @@ class RecallScorersIT {
         TestCluster.waitUntilAsserted(() -> assertThat(
                         jobs.getJob(recallId, null, TestCluster.TIMEOUT).join().job())
                 .matches(job -> job.state() == RecallJob.State.SUCCEEDED));
-        return jobs.getJob(recallId, null, TestCluster.TIMEOUT).join().rows().stream()
-                .map(row -> "%s %s %s".formatted(row.parcel(), row.previousVerdict(), row.verdict()))
+        RecallJobPage page = jobs.getJob(recallId, null, TestCluster.TIMEOUT).join();
+        return Stream.concat(
+                        page.rows().stream()
+                                .map(row -> "%s %s %s".formatted(row.parcel(), row.previousVerdict(), row.verdict())),
+                        page.failedRows().stream().map(row -> row.parcel() + " failed"))
                 .toList();
     }
 }

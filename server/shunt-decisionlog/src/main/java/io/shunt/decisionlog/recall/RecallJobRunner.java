@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.RecallRunners;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
@@ -16,6 +17,8 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.RecallJobChange;
 import io.shunt.protocol.wire.RecallJobHeartbeat;
 import io.shunt.protocol.wire.RecallJobRecord;
+import io.shunt.protocol.wire.Time;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -39,6 +42,9 @@ public final class RecallJobRunner implements Component {
     private static final long CLAIM_STAGGER_NANOS = MILLISECONDS.toNanos(500);
 
     private static final class WatchedJob {
+        /** See {@link RecallJobRunner#findRequiredStart}. */
+        final Time requiredFrom;
+
         RecallJobRecord record;
         long heardNanos;
         String stallReason = "";
@@ -47,7 +53,8 @@ public final class RecallJobRunner implements Component {
         @Nullable
         JobRun run;
 
-        WatchedJob(RecallJobRecord record, long nowNanos) {
+        WatchedJob(RecallJobRecord record, Time requiredFrom, long nowNanos) {
+            this.requiredFrom = requiredFrom;
             this.record = record;
             this.heardNanos = nowNanos;
         }
@@ -102,11 +109,27 @@ public final class RecallJobRunner implements Component {
             if (record.getState() == RecallJobRecord.State.RUNNING) {
                 WatchedJob job = previousJobById.remove(record.getId());
                 jobById.put(
-                        record.getId(), updateJob(job == null ? new WatchedJob(record, loop.nanoTime()) : job, record));
+                        record.getId(),
+                        updateJob(
+                                job == null ? new WatchedJob(record, findRequiredStart(record), loop.nanoTime()) : job,
+                                record));
             }
         }
         previousJobById.values().forEach(WatchedJob::stopRun);
         scheduleTick();
+    }
+
+    /**
+     * Returns the time from which a purge fails a job that has just appeared. The leader has computed it from its own clock, and one
+     * that is ahead would let scans expire unnoticed.
+     */
+    private Time findRequiredStart(RecallJobRecord job) {
+        ClusterState cluster = topology.getState();
+        Instant retainedFrom = Instant.ofEpochMilli(Topology.computeExpiredBeforeMillis(
+                cluster.getRetentionMillis(), cluster.getRetentionIncrease(), loop.wallTimeMillis()));
+        return !job.getSpec().hasFrom() && retainedFrom.isBefore(ScanCodec.decodeTime(job.getRequiredFrom()))
+                ? ScanCodec.encodeTime(retainedFrom)
+                : job.getRequiredFrom();
     }
 
     private WatchedJob updateJob(WatchedJob job, RecallJobRecord record) {
@@ -118,7 +141,11 @@ public final class RecallJobRunner implements Component {
         if (!record.getRunnerId().equals(context.nodeId())) {
             job.stopRun();
         } else if (job.run == null && !isDraining) {
-            job.run = new JobRun(context, services, () -> topology, record);
+            job.run = new JobRun(
+                    context,
+                    services,
+                    () -> topology,
+                    record.toBuilder().setRequiredFrom(job.requiredFrom).build());
             job.run.advance();
         }
         return job;

@@ -2,12 +2,14 @@ package io.shunt.query.execution.pipeline;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.admission.AdmissionController;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.CostModel;
@@ -51,7 +53,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
     private final MemoryBudget.Reservation memory;
     private final DeltaService deltas;
     private final ScanParser parser;
-    private final Listener listener;
+    final Listener listener;
     private final AdaptivePlan plan;
     private final PipelineStages stages;
     private final RowLedger ledger;
@@ -78,6 +80,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
 
         /** The pipeline has closed. */
         void onPipelineFailed(Failure failure);
+
+        /** A row is about to be listed as failed. Throws {@link ShuntException} to fail the pipeline instead. */
+        default void checkFailedRow(FailedRow row, ScoreFailure.Cause cause) {}
     }
 
     RowPipeline(

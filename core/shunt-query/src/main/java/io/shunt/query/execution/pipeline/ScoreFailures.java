@@ -349,6 +349,7 @@ public final class ScoreFailures {
         if (!(listsFailedRows || pipeline.isShared())) {
             throw FailedRows.toException(failedRow);
         }
+        pipeline.listener.checkFailedRow(failedRow, failure.getCause());
         pipeline.reserveMemory((long) record.getSerializedSize() + FAILED_ROW_OVERHEAD_BYTES);
         pipeline.getLedger().failRow(row);
         recordByFailedRow.put(row, record);

@@ -1,10 +1,14 @@
 package io.shunt.query.execution.read;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.pipeline.PipelineFactory;
@@ -27,6 +31,7 @@ public final class PreviousScoring implements RowPipeline.Listener {
     private final RowPipeline pipeline;
     private final SweepQuery query;
     private final Topology topology;
+    private final boolean listsFailedRows;
     private final RecallScores scores = new RecallScores();
 
     /** {@code owner} is the pipeline of {@code request}, and fails if this one does. */
@@ -39,6 +44,7 @@ public final class PreviousScoring implements RowPipeline.Listener {
         this.owner = owner;
         this.topology = topology;
         SweepQuery ownerQuery = request.message().getSweep();
+        this.listsFailedRows = ownerQuery.getListFailedRows();
         this.query = ownerQuery.toBuilder()
                 .setScorerDigest(ownerQuery.getRecall().getStep().getSinceScorerDigest())
                 .setListFailedRows(true)
@@ -103,5 +109,16 @@ public final class PreviousScoring implements RowPipeline.Listener {
     @Override
     public void onPipelineFailed(Failure failure) {
         owner.fail(failure);
+    }
+
+    /** The job repeats the step, because an outage of a scorer says nothing about the row. */
+    @Override
+    public void checkFailedRow(FailedRow row, ScoreFailure.Cause cause) {
+        if (cause == ScoreFailure.Cause.BROKEN && !listsFailedRows) {
+            throw new ShuntException(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "scorer=%s of since_scorer_digest fails on every scan; repair it, or start the job with on_score_error=list: %s"
+                            .formatted(row.scorer(), row.message()));
+        }
     }
 }

@@ -86,6 +86,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     private static final class Pass {
         final Snapshot snapshot;
         DeltaService.@Nullable Delta delta;
+        int sliceCount;
         long rowCount;
 
         /** The candidates among {@link #rowCount}. */
@@ -331,8 +332,12 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         pass.candidateCount += filtered.candidates().size();
         requireNonNull(pipeline.getAdaptivePlan().findDeltaFilter())
                 .recordSlice(filtered.rowCount(), filtered.candidates().size());
-        reader.removeRead(listedSlices.remove().read());
-        endStepAtLimit(nowNanos);
+        SliceRead read = listedSlices.remove().read();
+        reader.removeRead(read);
+        // The end of the window comes first, and must not keep the step from the scans that expire next.
+        if (++pass.sliceCount > 1 || !read.endsWindow()) {
+            endStepAtLimit(nowNanos);
+        }
         if (!listedSlices.isEmpty()) {
             filterNextSlice();
         }
@@ -393,9 +398,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
                 query,
                 pass.snapshot,
                 joinDelta,
-                previousScoring == null
-                        ? null
-                        : previousScoring.getPipeline().getLedger().getRows(),
+                previousScoring == null ? null : previousScoring.getPipeline(),
                 rowCount);
         requireScores(pipeline, pass.scores.createSearch(pipeline, comparison::findNeededScores), () -> {
             if (previousScoring == null) {

@@ -52,6 +52,10 @@ final class SliceRead {
         return slice;
     }
 
+    boolean endsWindow() {
+        return slice.getRange().getTo().equals(group.replicas().range().getTo());
+    }
+
     boolean isEnded() {
         return ended;
     }

@@ -100,15 +100,26 @@ final class SliceReader {
         groups.removeIf(group -> group.reads().isEmpty());
     }
 
+    /** A job first reads the end of its window. That slice gains every new scan, so it could otherwise grow faster than the job reads. */
+    private static List<SliceRead> selectReads(Group group) {
+        if (!group.reads().getFirst().getSlice().hasRequiredFrom()) {
+            return group.reads();
+        }
+        List<SliceRead> lastReads = group.reads().stream()
+                .filter(read -> read.endsWindow() && !read.isEnded())
+                .toList();
+        return lastReads.isEmpty() ? group.reads() : lastReads;
+    }
+
     /** The groups share replicas, so they take turns. Each works on its leading slices only, which bounds the listed rows. */
     void startTasks(long nowNanos) {
         Collections.rotate(groups, 1);
         for (Group group : groups) {
+            List<SliceRead> reads = selectReads(group);
             int endIndex = Math.min(
-                    group.reads().size(),
-                    2 * Math.max(1, group.replicas().nodes().size()));
+                    reads.size(), 2 * Math.max(1, group.replicas().nodes().size()));
             int index = 0;
-            while (index < endIndex && group.reads().get(index).startTasks(nowNanos)) {
+            while (index < endIndex && reads.get(index).startTasks(nowNanos)) {
                 index++;
             }
         }

@@ -1,13 +1,17 @@
 package io.shunt.query.execution.result;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.ScanFields;
+import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.rules.DeltaIndex;
 import java.util.Arrays;
@@ -28,8 +32,8 @@ public final class RecallComparison {
     private final @Nullable JoinDelta joinDelta;
     private final DeltaService deltas;
 
-    /** The rows as the scorers of {@code since_scorer_digest} have scored them, or null without that. */
-    private final @Nullable List<Row> previousRows;
+    /** Has the rows as the scorers of {@code since_scorer_digest} have scored them, or is null without that. */
+    private final @Nullable RowPipeline previousPipeline;
 
     /** A row is listed unless it has the match that it had under the first version, and no version since was milder. */
     record Difference(
@@ -56,9 +60,9 @@ public final class RecallComparison {
             RecallQuery query,
             Snapshot pinned,
             @Nullable JoinDelta joinDelta,
-            @Nullable List<Row> previousRows,
+            @Nullable RowPipeline previousPipeline,
             long readRowCount) {
-        this.previousRows = previousRows;
+        this.previousPipeline = previousPipeline;
         this.deltas = deltas;
         this.index = index;
         this.sinceVersion = query.getSinceVersion();
@@ -84,7 +88,23 @@ public final class RecallComparison {
 
     @Nullable
     Row findPreviousRow(int rowIndex) {
-        return previousRows == null ? null : previousRows.get(rowIndex);
+        return previousPipeline == null
+                ? null
+                : previousPipeline.getLedger().getRows().get(rowIndex);
+    }
+
+    /** Returns null unless the previous scorers have failed on the row, whose previous verdict is then unknown. */
+    @Nullable
+    FailedRowRecord findPreviousFailure(int rowIndex) {
+        Row row = findPreviousRow(rowIndex);
+        if (row == null || row.state != Row.State.FAILED) {
+            return null;
+        }
+        FailedRowRecord failure =
+                requireNonNull(previousPipeline).getScoreFailures().getFailure(row);
+        return failure.toBuilder()
+                .setMessage("under since_scorer_digest: " + failure.getMessage())
+                .build();
     }
 
     /** Returns the scores that {@code scan} needs, given its demand under the version of the joins. */

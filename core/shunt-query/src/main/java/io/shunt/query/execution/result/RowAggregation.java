@@ -9,6 +9,7 @@ import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.PackedRuleCounts;
 import io.shunt.protocol.codec.RowVerdictCodec;
+import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.cost.Lane;
@@ -156,6 +157,11 @@ public final class RowAggregation implements Aggregation {
             RuleMatcher.Match match = findResultMatch(row);
             if (match != null && largeRow == null && PackedRuleIds.isLarge(match)) {
                 break;
+            }
+            FailedRowRecord previousFailure = comparison == null ? null : comparison.findPreviousFailure(nextRowIndex);
+            if (previousFailure != null) {
+                summary.addFailedRows(previousFailure);
+                pageBytes += previousFailure.getSerializedSize();
             }
             nextRowIndex++;
             joinedRowCount++;
