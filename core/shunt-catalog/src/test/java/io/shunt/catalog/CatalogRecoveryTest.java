@@ -360,6 +360,33 @@ class CatalogRecoveryTest {
                 .findMildestVerdict(forms, toVersion, fromVersion, toVersion);
     }
 
+    /** The clone's versions are 1,003 and 1,004. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsTheBackupOfACloneOnlyIfItsVersionsFollowThisCatalogs(boolean hasUsedTheirNumbers) {
+        TestCluster clone = new TestCluster(1, 0, 99);
+        RestoreOptions.Builder options = RestoreOptions.newBuilder().setNewToken(TestCluster.ADMIN);
+        clone.callSuccessfully(createRestore(options.setVersionFloor(2)).build());
+        long cloneVersion = clone.upsert("clone");
+        if (hasUsedTheirNumbers) {
+            assertThat(cluster.await(cluster.startRecovery("catalog-0", null)).hasFailure())
+                    .isFalse();
+            cluster.scheduler.runFor(Duration.ofSeconds(15));
+            assertThat(cluster.upsert("original")).isEqualTo(cloneVersion - 1);
+        }
+        backup = clone.callSuccessfully(CatalogRequest.newBuilder()
+                        .setGetBackupPage(GetBackupPage.getDefaultInstance())
+                        .build())
+                .getPayload();
+        loseCatalog(List.of());
+
+        CatalogResponse response = cluster.call(
+                createRestore(options.setVersionFloor(cloneVersion)).build());
+
+        assertThat(response.getFailure().getMessage())
+                .matches(hasUsedTheirNumbers ? ".*has used version=1003 for other rules.*" : "");
+    }
+
     @Test
     void refusesBackupOfAnotherCatalog() throws IOException {
         backup = readFormat1Backup();

@@ -97,7 +97,10 @@ public final class Backups {
                         ErrorCode.VERSION_CONFLICT,
                         "the catalog has version %d; a restore needs a new catalog".formatted(state.headVersion()));
             }
-            checkRestorable(state.topology(), page.getTopology());
+            checkRestorable(
+                    state.topology(),
+                    page.getTopology(),
+                    Math.max(version, options.getSummary().getLastVersion()));
             checkFollows(stored, head);
             head = info;
             command.addVersions(stored);
@@ -134,7 +137,8 @@ public final class Backups {
         if (hasOwnVersions(state)) {
             return CatalogState.createCommand();
         }
-        checkRestorable(state.topology(), page.getTopology());
+        checkRestorable(
+                state.topology(), page.getTopology(), options.getSummary().getLastVersion());
         checkSummary(state.topology(), limits, options);
         return BackupSections.createRestoreCommand(
                 state, page, options.getSummary().getLastVersion());
@@ -196,7 +200,7 @@ public final class Backups {
                 : 0;
     }
 
-    private static void checkRestorable(ClusterState current, ClusterState backup) {
+    private static void checkRestorable(ClusterState current, ClusterState backup, long backupVersion) {
         long highestVersion = current.getLineage().getHighestVersion();
         if (current.getRequireApproval()
                 && highestVersion == 0
@@ -210,6 +214,13 @@ public final class Backups {
                     ErrorCode.VERSION_CONFLICT,
                     "the backup is of another catalog, and this cluster has used the versions up to %d for other rules; restore it into a new cluster, and export its rules there"
                             .formatted(highestVersion));
+        }
+        long reusedVersion = Lineages.findReusedVersion(current, backup, backupVersion);
+        if (reusedVersion > 0) {
+            throw new ShuntException(
+                    ErrorCode.VERSION_CONFLICT,
+                    "the backup is of another copy of this catalog, and this cluster has used version=%d for other rules; restore it into a new cluster, and export its rules there"
+                            .formatted(reusedVersion));
         }
     }
 

@@ -2,13 +2,18 @@ package io.shunt.catalog.recovery;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ContentHashes;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.OwnedVersions;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
 public final class Lineages {
@@ -45,11 +50,51 @@ public final class Lineages {
                         .setAcceptedLossAtMillis(
                                 Math.max(current.getAcceptedLossAtMillis(), lost.getAcceptedLossAtMillis()))
                         .setVersionFloor(lastReservedVersion == 0 ? 0 : lastReservedVersion + SAFETY_MARGIN));
+        if (FeatureGate.V0_6.isOpen(topology.build())) {
+            topology.getLineageBuilder()
+                    .addAllEarlierVersions(Stream.concat(
+                                    current.getEarlierVersionsList().stream(),
+                                    listOwnedVersions(lostTopology, version).stream())
+                            .distinct()
+                            .toList());
+        }
         lostTopology.getAmbiguousVersionsList().stream()
                 .filter(range -> !topology.getAmbiguousVersionsList().contains(range))
                 .forEach(topology::addAmbiguousVersions);
         // A group may have started in a lost epoch.
         topology.clearEmptyGroupIds();
+    }
+
+    /** Returns the numbers up to {@code highestVersion} that the catalog of {@code topology} and its predecessors have each used. */
+    private static List<OwnedVersions> listOwnedVersions(ClusterState topology, long highestVersion) {
+        List<OwnedVersions> ranges = new ArrayList<>(topology.getLineage().getEarlierVersionsList());
+        long firstVersion = topology.getLineage().getVersionFloor() + 1;
+        if (firstVersion <= highestVersion && topology.getCatalogId() != 0) {
+            ranges.add(OwnedVersions.newBuilder()
+                    .setCatalogId(topology.getCatalogId())
+                    .setFirstVersion(firstVersion)
+                    .setLastVersion(highestVersion)
+                    .build());
+        }
+        return ranges;
+    }
+
+    /**
+     * Returns a version number that both a predecessor of {@code current} and another catalog in the history of {@code backup} may
+     * have used, or 0. A clone and its original each continue with the same numbers.
+     */
+    public static long findReusedVersion(ClusterState current, ClusterState backup, long backupVersion) {
+        List<OwnedVersions> usedRanges = current.getLineage().getEarlierVersionsList();
+        for (OwnedVersions stored : listOwnedVersions(backup, backupVersion)) {
+            for (OwnedVersions used : usedRanges) {
+                long version = Math.max(stored.getFirstVersion(), used.getFirstVersion());
+                if (stored.getCatalogId() != used.getCatalogId()
+                        && version <= Math.min(stored.getLastVersion(), used.getLastVersion())) {
+                    return version;
+                }
+            }
+        }
+        return 0;
     }
 
     /**
