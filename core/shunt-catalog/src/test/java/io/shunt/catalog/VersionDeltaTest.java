@@ -103,6 +103,23 @@ class VersionDeltaTest {
         cluster.assertRefused(createRequest(1, 2, 100), ErrorCode.LIMIT_EXCEEDED, "after version=1");
     }
 
+    @Test
+    void deltaOfTheEndVersionsDoesNotGrowWithRepeatedChanges() {
+        for (int version = 1; version <= 20; version++) {
+            cluster.change(List.of(TestCluster.createRule("rule", "word" + version)), List.of());
+        }
+        CatalogRequest.Builder request = createRequest(2, 19, 100).toBuilder();
+        cluster.assertRefused(request.build(), ErrorCode.LIMIT_EXCEEDED, "after version=2");
+        request.getGetDeltaBuilder().setOmitsIntermediateForms(true);
+
+        VersionDelta delta = CatalogCodec.parse(
+                VersionDelta.parser(), cluster.callSuccessfully(request.build()).getPayload());
+
+        assertThat(delta.getFormsList())
+                .map(form -> CatalogCodec.decodeRule(form.getRule()))
+                .containsExactly(TestCluster.createRule("rule", "word2"), TestCluster.createRule("rule", "word19"));
+    }
+
     /** Neither change can be parsed. */
     @Test
     void refusesALargeChangeFromItsSizeAlone() {

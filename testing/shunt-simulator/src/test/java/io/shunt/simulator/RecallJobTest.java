@@ -25,6 +25,7 @@ import io.shunt.client.RecallJobs;
 import io.shunt.client.WireClient;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -201,6 +202,25 @@ class RecallJobTest {
         assertThat(awaitJob(recallId, job -> !job.message().isEmpty()).state()).isEqualTo(State.RUNNING);
         nodes.forEach(node -> cluster.restart(node, Fault.Disk.KEEP, 0));
 
+        assertComplete(recallId);
+    }
+
+    @Test
+    void finishesAlthoughEachLoadOfTheChangedRulesTakesLong() {
+        String recallId = startJob();
+
+        for (int count = 0; count < 25 && readPage(recallId, null).job().state() == State.RUNNING; count++) {
+            Cancellable hold = cluster.getNetwork()
+                    .hold((_, _, envelope) -> envelope.getCatalog()
+                            .getForwardedRequest()
+                            .getRequest()
+                            .hasGetDelta());
+            runFor(Duration.ofSeconds(12));
+            hold.cancel();
+            runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(readPage(recallId, null).job().state()).isEqualTo(State.SUCCEEDED);
         assertComplete(recallId);
     }
 

@@ -50,13 +50,16 @@ public final class VersionDeltaBuilder {
         }
         state.checkNotSkipped(request.getFromVersion());
         state.checkNotSkipped(toVersion);
-        // After a large change every coordinator asks at once, and the refusal must not parse that change or replay the
-        // history.
-        checkByteCount(
-                request,
-                state.listVersions(request.getFromVersion(), toVersion).stream()
-                        .mapToLong(VersionDeltaBuilder::estimateChangeBytes)
-                        .sum());
+        if (!request.getOmitsIntermediateForms()) {
+            // After a large change every coordinator asks at once, and the refusal must not parse that change or replay
+            // the
+            // history.
+            checkByteCount(
+                    request,
+                    state.listVersions(request.getFromVersion(), toVersion).stream()
+                            .mapToLong(VersionDeltaBuilder::estimateChangeBytes)
+                            .sum());
+        }
         var builder = new VersionDeltaBuilder(state, request, table.getTable(state, request.getFromVersion()));
         for (StoredVersion version : state.listVersions(request.getFromVersion(), toVersion)) {
             VersionInfo info = version.getInfo();
@@ -138,6 +141,11 @@ public final class VersionDeltaBuilder {
     }
 
     private void closeForm(RuleForm.Builder form, long lastVersion) {
+        if (request.getOmitsIntermediateForms()
+                && form.getFirstVersion() > request.getFromVersion()
+                && lastVersion < request.getToVersion()) {
+            return;
+        }
         byteCount += form.getRule().size();
         checkByteCount(request, byteCount);
         if (!form.getRule().isEmpty()) {

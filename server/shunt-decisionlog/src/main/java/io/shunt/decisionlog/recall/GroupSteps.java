@@ -37,7 +37,7 @@ final class GroupSteps {
 
     private static final int MAX_READ_MILLIS = 4_000;
     private static final int FIRST_CANDIDATE_COUNT = 500;
-    /** The candidates of each step are chosen so that it takes this long, however slow the scorers and joins are. */
+    /** The candidates of each step are chosen so that they take this long, however slow the scorers and joins are. */
     private static final long TARGET_STEP_NANOS = SECONDS.toNanos(6);
 
     private static final int MAX_GROWTH_FACTOR = 4;
@@ -158,7 +158,7 @@ final class GroupSteps {
             Failure failure = message.getResponse().getFailure();
             call = null;
             if (failure.getCode().equals(ErrorCode.DEADLINE_EXCEEDED.name())) {
-                resizeSteps(running);
+                resizeSteps(running, 0);
             }
             nextStartNanos = loop.nanoTime() + retryNanos;
             retryNanos = Math.min(2 * retryNanos, MAX_RETRY_NANOS);
@@ -173,7 +173,7 @@ final class GroupSteps {
         }
         call = null;
         retryNanos = MIN_RETRY_NANOS;
-        resizeSteps(running);
+        resizeSteps(running, summary.getDeltaLoadNanos());
         readMillis = Math.min(2 * readMillis, MAX_READ_MILLIS);
         unreadSlices = summary.getUnreadSlicesList();
         onResult.accept(new StepResult(
@@ -185,8 +185,12 @@ final class GroupSteps {
                 running.receivedBytes));
     }
 
-    private void resizeSteps(Call ended) {
-        double factor = (double) TARGET_STEP_NANOS / (double) Math.max(1, loop.nanoTime() - ended.startNanos);
+    /** The load of the changed rules takes as long for any number of candidates, so a slow one makes the steps longer. */
+    private void resizeSteps(Call ended, long loadNanos) {
+        long targetNanos =
+                Math.min(Math.max(TARGET_STEP_NANOS, 2 * loadNanos), (Limits.MAX_DEADLINE.toNanos() - loadNanos) / 3);
+        double factor = (double) Math.max(1, targetNanos)
+                / (double) Math.max(1, loop.nanoTime() - ended.startNanos - loadNanos);
         candidateCount = (int) Math.ceil(candidateCount * Math.min(factor, MAX_GROWTH_FACTOR));
     }
 }

@@ -80,7 +80,7 @@ public final class DeltaService {
             Consumer<Failure> onFailure) {
         loadDelta(
                 pipeline,
-                createRequest(fromVersion, target, proposal, maxBytes, false),
+                createRequest(fromVersion, target, proposal, maxBytes, SharedDeltas.Scope.CHANGES),
                 target,
                 timeoutNanos,
                 onLoaded,
@@ -121,7 +121,8 @@ public final class DeltaService {
             long timeoutNanos,
             Consumer<Delta> onLoaded,
             Consumer<Failure> onFailure) {
-        CatalogRequest request = createRequest(origin.ruleVersion(), target, ByteString.EMPTY, maxBytes, false);
+        CatalogRequest request =
+                createRequest(origin.ruleVersion(), target, ByteString.EMPTY, maxBytes, SharedDeltas.Scope.CHANGES);
         var _ = source.readDelta(request, timeoutNanos, () -> false, response -> {
             if (response.hasFailure()) {
                 onFailure.accept(response.getFailure());
@@ -149,12 +150,13 @@ public final class DeltaService {
     }
 
     private static CatalogRequest createRequest(
-            long fromVersion, Snapshot target, ByteString proposal, int maxBytes, boolean includesScoreRules) {
+            long fromVersion, Snapshot target, ByteString proposal, int maxBytes, SharedDeltas.Scope scope) {
         return CatalogRequest.newBuilder()
                 .setGetDelta(GetDelta.newBuilder()
                         .setFromVersion(fromVersion)
                         .setToVersion(target.ruleVersion())
-                        .setIncludesScoreRules(includesScoreRules)
+                        .setIncludesScoreRules(scope == SharedDeltas.Scope.CHANGES_AND_SCORE_RULES)
+                        .setOmitsIntermediateForms(scope == SharedDeltas.Scope.END_VERSIONS)
                         .setMaxBytes(maxBytes))
                 .setPayload(proposal)
                 .build();
@@ -199,8 +201,7 @@ public final class DeltaService {
         }
         loadDelta(
                 pipeline,
-                createRequest(
-                        key.fromVersion(), key.target(), proposal, Limits.MAX_REQUEST_BYTES, key.includesScoreRules()),
+                createRequest(key.fromVersion(), key.target(), proposal, Limits.MAX_REQUEST_BYTES, key.scope()),
                 key.target(),
                 pipeline.getDeadlineNanos() - nanoTime(),
                 delta -> {

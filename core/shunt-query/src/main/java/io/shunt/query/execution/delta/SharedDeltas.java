@@ -15,7 +15,17 @@ public final class SharedDeltas {
     private final List<Load> loads = new ArrayList<>();
 
     /** Only the parts of one query share a delta, because they end together, and one of them has reserved its memory. */
-    public record Key(long queryId, long fromVersion, Snapshot target, boolean includesScoreRules) {}
+    public record Key(long queryId, long fromVersion, Snapshot target, Scope scope) {}
+
+    /** The forms that a delta has. */
+    public enum Scope {
+        /** Those of each changed rule, in all versions. */
+        CHANGES,
+        /** Also every enforcing rule that tests a score. */
+        CHANGES_AND_SCORE_RULES,
+        /** Only those of the first and the last version, so its size does not grow with repeated changes. */
+        END_VERSIONS
+    }
 
     /** The result is empty if {@code owner} has given up. */
     record Load(Key key, ByteString proposal, Object owner, CompletableFuture<Optional<DeltaService.Delta>> result) {}

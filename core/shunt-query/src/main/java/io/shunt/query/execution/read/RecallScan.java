@@ -8,6 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
@@ -17,6 +18,7 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.RecallSlice;
+import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
@@ -26,6 +28,7 @@ import io.shunt.query.cost.DeltaFilterModel;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.delta.SharedDeltas;
+import io.shunt.query.execution.delta.SharedDeltas.Scope;
 import io.shunt.query.execution.pipeline.PipelineDiagnostics;
 import io.shunt.query.execution.pipeline.PipelineFactory;
 import io.shunt.query.execution.pipeline.Row;
@@ -79,6 +82,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     private List<RecallSlice> unreadSlices = List.of();
 
     private long reservedDeltaBytes;
+    private long deltaLoadNanos;
     private int rebaseCount;
     private long startNanos;
 
@@ -155,7 +159,11 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     }
 
     private void startPass() {
-        var key = new SharedDeltas.Key(queryId, query.getSinceVersion(), pass.snapshot, previousScoring != null);
+        var key = new SharedDeltas.Key(
+                queryId,
+                query.getSinceVersion(),
+                pass.snapshot,
+                previousScoring == null ? Scope.CHANGES : Scope.CHANGES_AND_SCORE_RULES);
         loadDelta(key, query.getProposal(), delta -> {
             pass.delta = delta;
             stepEndNanos = computeStepEndNanos(deltas.nanoTime());
@@ -169,12 +177,14 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
 
     private void loadDelta(SharedDeltas.Key key, ByteString proposal, Consumer<DeltaService.Delta> step) {
         Consumer<DeltaService.Delta> boundStep = bindToPass(step);
+        long loadStartNanos = deltas.nanoTime();
         deltas.loadSharedDelta(
                 pipeline,
                 key,
                 proposal,
                 delta -> {
                     reservedDeltaBytes += delta.reservedBytes();
+                    deltaLoadNanos += deltas.nanoTime() - loadStartNanos;
                     boundStep.accept(delta);
                 },
                 bindToPass(pipeline::fail));
@@ -229,9 +239,11 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         }
     }
 
-    /** Returns what a step of a job has left for the next. */
-    public List<RecallSlice> getUnreadSlices() {
-        return unreadSlices;
+    /** Adds what a job needs for its next step. */
+    public void describeStep(ResultSummary.Builder summary) {
+        if (query.hasStep()) {
+            summary.addAllUnreadSlices(unreadSlices).setDeltaLoadNanos(deltaLoadNanos);
+        }
     }
 
     @Override
@@ -373,11 +385,13 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         }
         pass.isJoined = true;
         Snapshot joined = pipeline.getPlan().getSnapshot();
-        if (joined.ruleVersion() == pass.snapshot.ruleVersion()) {
+        if (joined.ruleVersion() == pass.snapshot.ruleVersion()
+                || pipeline.getLedger().getRows().isEmpty()) {
             closeInputIfScored(null);
         } else {
+            Scope scope = FeatureGate.V0_6.isOpen(topology.getState()) ? Scope.END_VERSIONS : Scope.CHANGES;
             loadDelta(
-                    new SharedDeltas.Key(queryId, pass.snapshot.ruleVersion(), joined, false),
+                    new SharedDeltas.Key(queryId, pass.snapshot.ruleVersion(), joined, scope),
                     ByteString.EMPTY,
                     delta -> closeInputIfScored(new RecallComparison.JoinDelta(delta.index(), joined.ruleVersion())));
         }

@@ -134,6 +134,7 @@ public final class PartAggregation implements Aggregation {
         total.setRowCount(total.getRowCount() + part.getRowCount())
                 .setInspectCount(total.getInspectCount() + part.getInspectCount())
                 .setBlockCount(total.getBlockCount() + part.getBlockCount())
+                .setDeltaLoadNanos(total.getDeltaLoadNanos() + part.getDeltaLoadNanos())
                 .addAllUnreadSlices(part.getUnreadSlicesList());
     }
 

@@ -231,8 +231,11 @@ final class PartExecution implements RowPipeline.Listener {
 
     /** Returns the fields of the result that only this class knows. */
     ResultSummary.Builder createSummary() {
-        return ResultSummary.newBuilder()
-                .addAllUnreadSlices(scan instanceof RecallScan recall ? recall.getUnreadSlices() : List.of());
+        ResultSummary.Builder summary = ResultSummary.newBuilder();
+        if (scan instanceof RecallScan recall) {
+            recall.describeStep(summary);
+        }
+        return summary;
     }
 
     long getReadRowCount() {
