@@ -158,12 +158,15 @@ public final class Topology {
 
     /**
      * Returns the time before which scans may have expired at {@code presentMillis}, under this retention or an earlier one.
-     * The shortest retention bounds the effect of a wrong clock on the catalog leader.
+     * No earlier scan is stored, and no later one may be purged. The shortest retention bounds the effect of wrong clocks.
      */
     public static long computeExpiredBeforeMillis(
             long retentionMillis, RetentionIncrease increase, long presentMillis) {
+        long effectiveRetentionMillis = increase.hasPending()
+                ? Math.min(retentionMillis, increase.getPending().getPreviousRetentionMillis())
+                : retentionMillis;
         return Math.max(
-                presentMillis - retentionMillis,
+                presentMillis - effectiveRetentionMillis,
                 Math.min(increase.getExpiredBeforeMillis(), presentMillis - increase.getShortestRetentionMillis()));
     }
 

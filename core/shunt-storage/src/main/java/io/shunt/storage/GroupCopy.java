@@ -4,6 +4,7 @@ import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.wire.GroupChange;
 import io.shunt.protocol.wire.GroupCopyProgress;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.store.ScanStore;
 import java.util.HashSet;
 import java.util.Set;
@@ -69,7 +70,8 @@ final class GroupCopy {
 
     /** The peer of {@code merge} was serving, and its rows are durable here. Returns whether the merge counts. */
     boolean recordMerge(Merge merge) {
-        long watermarkSecond = merge.getPeerWatermarkSecond();
+        Watermark watermark = merge.getPeerWatermark();
+        long watermarkSecond = watermark.getSecond();
         boolean hasPurgedRows = watermarkSecond > Math.max(windowFromSecond, store.state.getWatermarkSecond());
         // Another source may still have the rows that this one has purged before the end of their retention.
         if (!needsMerge(merge.peerId)
@@ -77,8 +79,10 @@ final class GroupCopy {
                 || (hasPurgedRows && store.purgePolicy.isPremature(watermarkSecond))) {
             return false;
         }
-        if (hasPurgedRows) {
-            store.raiseWatermark(watermarkSecond);
+        if (hasPurgedRows || watermarkSecond <= store.state.getWatermarkSecond()) {
+            store.inheritWatermark(watermark);
+        } else {
+            store.inheritWatermark(watermark.selectFrom(windowFromSecond));
         }
         sourceRowCount = merge.getPeerRowCount();
         mergedSourceIds.add(merge.peerId);

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ReplicaStatus;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.WriteAck;
+import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
 import java.util.List;
@@ -420,14 +421,14 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     }
 
     private boolean tryCompleteHandoff() {
-        long watermarkSecond = handoff.getWatermarkSecond();
         if (!recovery.isRegistered()
                 || !handoff.isComplete(ownId, getIncarnation())
-                || loss.coversRetainedRows(watermarkSecond)) {
+                || store.purgePolicy.coversUnexpiredRows(
+                        Watermark.of(handoff.getWatermark().getSecond()))) {
             return false;
         }
         merges.cancelMerge();
-        store.raiseWatermark(watermarkSecond);
+        loss.inheritWatermark(handoff.getWatermark());
         return true;
     }
 
@@ -487,8 +488,10 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     @Override
     public void onMergeEnded(Merge merge, boolean succeeded) {
         // A peer lowers a watermark in the future at its next start or write.
-        boolean isUsable =
-                succeeded && (store.acceptsLoss() || !store.purgePolicy.isInFuture(merge.getPeerWatermarkSecond()));
+        boolean isUsable = succeeded
+                && (store.acceptsLoss()
+                        || !store.purgePolicy.isInFuture(
+                                merge.getPeerWatermark().getSecond()));
         boolean isDurable = !store.writer.hasUnwrittenRowsToRead();
         boolean isFromServingPeer = isUsable && merge.wasPeerReady() && isDurable;
         if (isUsable && merge.scope.purpose() != Merge.Purpose.COPY) {
@@ -497,7 +500,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                 incarnations.rollbacks.recordMerge(merge.peerId, isDurable);
             }
         }
-        if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermarkSecond())) {
+        if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermark())) {
             exchangeStatus();
         }
         boolean isProgress =

@@ -2,6 +2,7 @@ package io.shunt.storage;
 
 import io.shunt.protocol.wire.HandoffStatus;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.retention.Watermark;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class Handoff {
     private final ReplicaGroup group;
     private final Map<String, HandoffStatus> statusByPeerId = new HashMap<>();
     private final Map<String, Request> requestByPeerId = new TreeMap<>();
-    private long mergedWatermarkSecond;
+    private Watermark mergedWatermark = Watermark.ZERO;
 
     Handoff(ReplicaGroup group) {
         this.group = group;
@@ -51,7 +52,9 @@ final class Handoff {
 
     /** Returns the requests that this replica has completed. */
     HandoffStatus.Builder createStatus() {
-        HandoffStatus.Builder status = HandoffStatus.newBuilder().setWatermarkSecond(mergedWatermarkSecond);
+        HandoffStatus.Builder status = HandoffStatus.newBuilder()
+                .setWatermarkSecond(mergedWatermark.getSecond())
+                .setWatermarkHistory(mergedWatermark.getHistory());
         requestByPeerId.values().stream()
                 .filter(this::hasMergedEnough)
                 .forEach(request -> status.putCompletedIncarnationByNodeId(request.requesterId, request.incarnation));
@@ -80,12 +83,12 @@ final class Handoff {
     }
 
     /** {@code peerId} was ready, and its rows are durable here. Returns whether that has completed a request. */
-    boolean recordMerge(String peerId, long peerWatermarkSecond) {
+    boolean recordMerge(String peerId, Watermark peerWatermark) {
         boolean hasCompletedRequest = false;
         for (Request request : requestByPeerId.values()) {
             if (request.precedesRunningMerge && lacksMerge(request, peerId)) {
                 request.mergedPeerIds.add(peerId);
-                mergedWatermarkSecond = Math.max(mergedWatermarkSecond, peerWatermarkSecond);
+                mergedWatermark = mergedWatermark.unite(peerWatermark);
                 hasCompletedRequest |= hasMergedEnough(request);
             }
         }
@@ -100,12 +103,11 @@ final class Handoff {
                 >= group.getWriteQuorum();
     }
 
-    /** Returns the epoch second before which the peers may lack rows of this replica although {@link #isComplete} holds. */
-    long getWatermarkSecond() {
+    /** Returns the seconds in which the peers may lack rows of this replica although {@link #isComplete} holds. */
+    Watermark getWatermark() {
         return statusByPeerId.values().stream()
-                .mapToLong(HandoffStatus::getWatermarkSecond)
-                .max()
-                .orElse(0);
+                .map(status -> Watermark.decode(status.getWatermarkSecond(), status.getWatermarkHistory()))
+                .reduce(Watermark.ZERO, Watermark::unite);
     }
 
     /** Of the requester's N - 1 peers, W - 1 have each of its rows, so this replica and N - W others include one. */

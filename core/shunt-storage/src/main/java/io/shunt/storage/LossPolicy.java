@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.storage.retention.RetentionWindow;
-import io.shunt.storage.row.Rows;
+import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.store.ScanStore;
+import java.util.List;
 
 /** Decides whether one replica has lost rows, and when it may serve without rows that it cannot recover. */
 final class LossPolicy {
@@ -63,7 +64,7 @@ final class LossPolicy {
     /** If a loss ends because its rows have expired, a longer retention must not bring their range back. */
     void raiseWatermarkIfExpired() {
         if (haveEarlierRowsExpired()) {
-            store.raiseWatermark(Rows.toEpochSecond(store.getAcceptedRange().getFromNanos()));
+            store.inheritWatermark(Watermark.of(store.purgePolicy.getAgreedExpirySecond()));
         }
     }
 
@@ -72,22 +73,22 @@ final class LossPolicy {
      * if their retention has not ended, and a further peer may still have them.
      */
     boolean tryInheritWatermark(Recovery recovery, boolean lostRows) {
-        long watermarkSecond = recovery.getSupportedWatermarkSecond(lostRows);
-        if (coversRetainedRows(watermarkSecond)) {
-            if (store.acceptsLoss()) {
-                return true;
-            }
-            if (recovery.hasUnmergedPeer()) {
-                return false;
-            }
+        Watermark watermark = recovery.getSupportedWatermark(lostRows);
+        if (store.acceptsLoss() && store.purgePolicy.coversUnexpiredRows(watermark)) {
+            store.inheritWatermark(watermark.reset());
+            return true;
         }
-        store.raiseWatermark(watermarkSecond);
+        if (recovery.hasUnmergedPeer() && store.purgePolicy.coversRowsInRetention(watermark)) {
+            return false;
+        }
+        inheritWatermark(watermark);
         return true;
     }
 
-    /** Returns whether raising the watermark to {@code watermarkSecond} would discard rows before the end of their retention. */
-    boolean coversRetainedRows(long watermarkSecond) {
-        return watermarkSecond > store.state.getWatermarkSecond() && store.purgePolicy.isPremature(watermarkSecond);
+    /** The peers may not have accepted the loss yet, and their record must not renew this store's refusals. */
+    void inheritWatermark(Watermark watermark) {
+        store.inheritWatermark(
+                store.acceptsLoss() ? watermark.reset().raise(watermark.getSecond(), List.of()) : watermark);
     }
 
     String describeLoss() {

@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.RowDigest;
 import io.shunt.protocol.wire.RowPage;
 import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.TimeRange;
+import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.Bucket;
@@ -102,7 +103,7 @@ final class Merge {
     private long peerIncarnation = -1;
     private boolean peerReady = true;
     private boolean peerSuspect;
-    private long peerWatermarkSecond;
+    private Watermark peerWatermark = Watermark.ZERO;
     private long peerRowCount;
     private Cancellable timer = () -> {};
     private boolean ended;
@@ -156,8 +157,8 @@ final class Merge {
         return peerRowCount;
     }
 
-    long getPeerWatermarkSecond() {
-        return peerWatermarkSecond;
+    Watermark getPeerWatermark() {
+        return peerWatermark;
     }
 
     /** Returns a lower bound on the rows that this merge has yet to copy. */
@@ -183,7 +184,7 @@ final class Merge {
         peerIncarnation = incarnation;
         peerReady &= reply.getReady();
         peerSuspect |= reply.getSuspect();
-        peerWatermarkSecond = Math.max(peerWatermarkSecond, reply.getWatermarkSecond());
+        peerWatermark = peerWatermark.unite(Watermark.decode(reply.getWatermarkSecond(), reply.getWatermarkHistory()));
         peerRowCount = reply.getRowCount();
         if (scope.purpose() == Purpose.COPY && !peerReady) {
             end(false);

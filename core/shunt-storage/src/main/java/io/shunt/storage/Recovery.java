@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.storage.retention.Watermark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,7 +53,7 @@ final class Recovery {
     private final Set<String> intactPeerIds = new HashSet<>();
     private final Set<String> mergedReadyPeerIds = new HashSet<>();
     private final Set<String> mergedSuspectPeerIds = new HashSet<>();
-    private final Map<String, Long> watermarkSecondByMergedPeerId = new HashMap<>();
+    private final Map<String, Watermark> watermarkByMergedPeerId = new HashMap<>();
     private boolean hasRegistered;
 
     /** Whether the incarnation is durable, and was sent to the peers. */
@@ -85,7 +86,7 @@ final class Recovery {
     }
 
     void recordMerge(Merge merge) {
-        watermarkSecondByMergedPeerId.put(merge.peerId, merge.getPeerWatermarkSecond());
+        watermarkByMergedPeerId.put(merge.peerId, merge.getPeerWatermark());
         if (merge.wasPeerReady()) {
             mergedReadyPeerIds.add(merge.peerId);
         }
@@ -151,16 +152,16 @@ final class Recovery {
                                 || nowNanos - startNanos >= GRACE_NANOS));
     }
 
-    /** Returns the lowest watermark above which enough of the merged peers had all their rows for {@link #isComplete}. */
-    long getSupportedWatermarkSecond(boolean lostRows) {
+    /** Returns the lowest watermark outside which enough of the merged peers had all their rows for {@link #isComplete}. */
+    Watermark getSupportedWatermark(boolean lostRows) {
         return peerSets.stream()
-                .flatMapToLong(peers -> peers.peerIds().stream()
-                        .filter(id -> isTrusted(id, lostRows))
-                        .mapToLong(id -> watermarkSecondByMergedPeerId.getOrDefault(id, 0L))
-                        .sorted()
-                        .limit(peers.getRequiredCount(lostRows)))
-                .max()
-                .orElse(0);
+                .map(peers -> Watermark.combine(
+                        peers.peerIds().stream()
+                                .filter(id -> isTrusted(id, lostRows))
+                                .map(watermarkByMergedPeerId::get)
+                                .toList(),
+                        peers.getRequiredCount(lostRows)))
+                .reduce(Watermark.ZERO, Watermark::unite);
     }
 
     boolean hasUnmergedPeer() {
@@ -168,7 +169,7 @@ final class Recovery {
     }
 
     private boolean isMerged(String peerId) {
-        return watermarkSecondByMergedPeerId.containsKey(peerId);
+        return watermarkByMergedPeerId.containsKey(peerId);
     }
 
     private boolean isTrusted(String peerId, boolean lostRows) {

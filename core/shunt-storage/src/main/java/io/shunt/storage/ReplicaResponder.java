@@ -109,7 +109,8 @@ final class ReplicaResponder {
     }
 
     private void sendReply(String peerId, RepairReply.Builder reply) {
-        reply.setWatermarkSecond(store.state.getWatermarkSecond());
+        reply.setWatermarkSecond(store.state.getWatermarkSecond())
+                .setWatermarkHistory(store.state.getWatermark().getHistory());
         sendToPeer(peerId, StorageMessage.newBuilder().setRepairReply(reply));
     }
 

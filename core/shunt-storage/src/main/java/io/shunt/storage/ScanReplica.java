@@ -88,9 +88,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.pinner = pinner;
         this.epochGate = new EpochGate(pinner);
         var disk = new OverlayDisk(baseDisk);
-        this.store = new ScanStore(context, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
+        this.store = new ScanStore(context, pinner, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
             @Override
             public void onOpened() {
+                if (topology.getEpoch() > 0) {
+                    store.updateRetention(topology);
+                }
                 replicaByGroupId.values().forEach(replica -> openReplica(replica, /* wasAbsent= */ false));
                 checkStoredGroups();
             }
@@ -125,6 +128,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             public boolean requestRowReplacement() {
                 replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
                 return topology.getEpoch() > 0 && streamRecoveringReplicas().allMatch(GroupReplica::canReplaceRows);
+            }
+
+            @Override
+            public boolean isSpare() {
+                return replicaByGroupId.isEmpty()
+                        && store.state.getGroupIds().stream().allMatch(ScanReplica.this::hasLeftGroup);
             }
 
             @Override
@@ -197,7 +206,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private void applyTopology(Topology newTopology) {
         Topology previous = topology;
         topology = newTopology;
-        store.window.update(topology);
+        store.updateRetention(topology);
         store.copyThrottle.setTopology(topology);
         store.state.raiseFormatVersion();
         if (!topology.getState().getGroupsList().equals(previous.getState().getGroupsList())) {
@@ -444,6 +453,13 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         IntakeHealth.Builder health = IntakeHealth.newBuilder()
                 .addAllCopies(listCopies())
                 .setSpareBytes(canCopy ? store.freeSpace.pollSpareBytes() : 0);
+        ClusterState state = topology.getState();
+        if (store.isOpen() && (state.getRetentionIncrease().hasPending() || state.getIsRetentionUnconfirmed())) {
+            health.setRetention(store.purgePolicy
+                    .describePurges(state.getIsRetentionUnconfirmed())
+                    .setTopologyEpoch(state.getEpoch())
+                    .setRecordedRetentionMillis(store.state.getRetentionMillis()));
+        }
         long rowCount = store.state.getGroupIds().stream()
                 .mapToLong(store.index::getRowCount)
                 .sum();

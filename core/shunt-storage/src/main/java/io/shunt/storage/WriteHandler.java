@@ -65,7 +65,7 @@ final class WriteHandler {
 
     /** Drops a batch that it cannot store now; the writer retries it if the quorum needs this replica. */
     void write(Peer sender, WriteRequest request) {
-        TimeRange acceptedRange = store.getAcceptedRange();
+        TimeRange acceptedRange = store.getWritableRange();
         List<PendingAck> pendingAcks = new ArrayList<>(request.getBatchesCount());
 
         // On a full disk, the memory for unwritten rows is left to the merges that reads wait for.

@@ -1,11 +1,13 @@
 package io.shunt.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.api.Scan;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.ScanCodec;
@@ -19,6 +21,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RetentionIncrease;
+import io.shunt.protocol.wire.RetentionReport;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
@@ -320,12 +323,41 @@ final class TestCluster {
         }
     }
 
+    /** As in the catalog, the increase ends once every node has reported, or half of them after 5 s. */
     void increaseRetention(Duration retention) {
-        publishTopology(topology.getState().toBuilder()
+        ClusterState state = topology.getState();
+        commitTopology(state.toBuilder()
                 .setRetentionMillis(retention.toMillis())
-                .setRetentionIncrease(RetentionIncrease.newBuilder()
-                        .setExpiredBeforeMillis(getTime().minus(RETENTION).toEpochMilli())
-                        .setShortestRetentionMillis(RETENTION.toMillis())));
+                .setRetentionIncrease(RetentionIncreases.startIncrease(state)));
+        completeIncreaseWhenReported(topology.getState().getRetentionIncrease(), 0);
+    }
+
+    private void completeIncreaseWhenReported(RetentionIncrease increase, int roundCount) {
+        if (!increase.equals(topology.getState().getRetentionIncrease())) {
+            return;
+        }
+        List<RetentionReport> reports = getIntakes().stream()
+                .filter(intake -> !intake.node.getLoop().isStopped())
+                .map(intake -> intake.replica.describeHealth().getRetention())
+                .filter(report ->
+                        report.getTopologyEpoch() >= increase.getPending().getEpoch())
+                .toList();
+        boolean hasSilentNodes = reports.size() < getIntakes().size();
+        if (!hasSilentNodes
+                || (roundCount >= 5 && 2 * reports.size() >= getIntakes().size())) {
+            commitTopology(topology.getState().toBuilder()
+                    .setRetentionIncrease(RetentionIncreases.completeIncrease(increase, reports, hasSilentNodes)));
+        } else {
+            coordinator
+                    .getLoop()
+                    .schedule(SECONDS.toNanos(1), () -> completeIncreaseWhenReported(increase, roundCount + 1));
+        }
+    }
+
+    /** Passes {@code state} under the next epoch to the nodes that reach the catalog. */
+    void commitTopology(ClusterState.Builder state) {
+        topology = new Topology(state.setEpoch(topology.getEpoch() + 1).build());
+        announceTopology();
     }
 
     void setClusterVersion(int clusterVersion) {

@@ -2,6 +2,7 @@ package io.shunt.cli.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
@@ -77,20 +78,32 @@ final class ImpactPreview {
                         && (scanCount < MIN_SCAN_COUNT || clock.instant().isBefore(endTime));
                 ageSeconds *= 4) {
             Instant from = ageSeconds > maxAgeSeconds ? null : now.minusSeconds(ageSeconds);
-            QueryResult result = recall.apply(new RecallRequest(
-                    activeVersion,
-                    from,
-                    coveredFrom,
-                    /* stations= */ null,
-                    Catalog.TIMEOUT,
-                    /* explain= */ false,
-                    /* includeScans= */ true,
-                    OnScoreError.FAIL,
-                    proposal));
-            rows.addAll(result.rows());
-            scanCount += result.rowCount();
-            coveredFrom = from == null ? retainedFrom : from;
+            try {
+                recallWindow(activeVersion, proposal, from);
+            } catch (ShuntException e) {
+                if (from == null || e.getCode() != ErrorCode.OUTSIDE_RETENTION) {
+                    throw e;
+                }
+                // An earlier, shorter retention has purged the start of the window, so no older scan is stored.
+                recallWindow(activeVersion, proposal, /* from= */ null);
+            }
         }
+    }
+
+    private void recallWindow(long activeVersion, RuleChange proposal, @Nullable Instant from) {
+        QueryResult result = recall.apply(new RecallRequest(
+                activeVersion,
+                from,
+                coveredFrom,
+                /* stations= */ null,
+                Catalog.TIMEOUT,
+                /* explain= */ false,
+                /* includeScans= */ true,
+                OnScoreError.FAIL,
+                proposal));
+        rows.addAll(result.rows());
+        scanCount += result.rowCount();
+        coveredFrom = from == null ? retainedFrom : from;
     }
 
     private void printChangedVerdicts(PrintWriter output) {

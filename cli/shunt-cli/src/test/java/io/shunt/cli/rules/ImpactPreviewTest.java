@@ -2,8 +2,10 @@ package io.shunt.cli.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
+import io.shunt.api.ShuntException;
 import io.shunt.rules.RuleDiff;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +21,7 @@ class ImpactPreviewTest {
     private static final Instant START = Instant.parse("2027-01-08T12:00:00Z");
 
     private Instant now = START;
+    private Instant purgedBefore = Instant.MIN;
 
     @Test
     void coversTheWholeRetentionWhileItHasFewScans() {
@@ -34,6 +37,14 @@ class ImpactPreviewTest {
                         "Not previewed: the stored scans from 2027-01-08T11:00:00Z to 2027-01-08T11:59:56Z");
     }
 
+    @Test
+    void coversTheStoredScansAfterAShorterRetentionHasPurgedEarlierOnes() {
+        purgedBefore = START.minusSeconds(100);
+
+        assertThat(runPreview(List.of(START.minusSeconds(3), START.minusSeconds(90))))
+                .containsExactly("0 of 2 scans since 2027-01-08T11:00:00Z would change verdict");
+    }
+
     private List<String> runPreview(List<Instant> scanTimes) {
         var output = new StringWriter();
         new ImpactPreview(request -> countScans(request, scanTimes), Duration.ofHours(1), () -> now)
@@ -43,6 +54,9 @@ class ImpactPreviewTest {
 
     private QueryResult countScans(RecallRequest request, List<Instant> scanTimes) {
         now = now.plusSeconds(2);
+        if (request.from() != null && request.from().isBefore(purgedBefore)) {
+            throw new ShuntException(ErrorCode.OUTSIDE_RETENTION, "from is older than the retention");
+        }
         long rowCount = scanTimes.stream()
                 .filter(time -> request.from() == null || !time.isBefore(request.from()))
                 .filter(time -> request.to() == null || time.isBefore(request.to()))

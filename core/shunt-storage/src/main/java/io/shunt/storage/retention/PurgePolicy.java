@@ -1,13 +1,14 @@
 package io.shunt.storage.retention;
 
+import io.shunt.protocol.wire.RetentionReport;
 import io.shunt.protocol.wire.ScanPage;
-import io.shunt.protocol.wire.SecondRange;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.Blocks;
 import io.shunt.storage.store.ScanStore;
 import io.shunt.storage.store.Segment;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a segment may be purged, and which reads a purge has made incomplete. */
@@ -16,12 +17,12 @@ public final class PurgePolicy {
 
     private final RetentionWindow window;
     private final PeerClocks clocks;
-    private final Watermark watermark;
+    private final Supplier<Watermark> getWatermark;
 
-    public PurgePolicy(RetentionWindow window, PeerClocks clocks, Watermark watermark) {
+    public PurgePolicy(RetentionWindow window, PeerClocks clocks, Supplier<Watermark> getWatermark) {
         this.window = window;
         this.clocks = clocks;
-        this.watermark = watermark;
+        this.getWatermark = getWatermark;
     }
 
     /**
@@ -46,11 +47,57 @@ public final class PurgePolicy {
         return epochSecond > getRetainedSecond();
     }
 
+    /** Returns whether inheriting {@code other} would make this store refuse reads of rows whose retention has not ended. */
+    public boolean coversUnexpiredRows(Watermark other) {
+        return coversRowsFrom(other, getRetainedSecond());
+    }
+
+    /** As {@link #coversUnexpiredRows}, but also for the rows that only an earlier, shorter retention has expired. */
+    public boolean coversRowsInRetention(Watermark other) {
+        return coversRowsFrom(other, toSecond(clocks.getPresentMillis() - window.getRetentionMillis()));
+    }
+
+    private boolean coversRowsFrom(Watermark other, long fromSecond) {
+        Watermark watermark = getWatermark.get();
+        long laterSecond = Math.max(fromSecond, watermark.getSecond());
+        return other.getSecond() > laterSecond
+                || (isRecentlyLowered(other)
+                        && other.getPurgedSeconds()
+                                .subtract(watermark.getPurgedSeconds())
+                                .overlaps(laterSecond, Long.MAX_VALUE));
+    }
+
+    /** Returns the second before which rows have expired by this node's clock and by the majority's, if it knows one. */
+    public long getAgreedExpirySecond() {
+        long majorityMillis = clocks.getMajorityMillis();
+        long ownSecond = Rows.toEpochSecond(window.getRange().getFromNanos());
+        return majorityMillis == 0
+                ? ownSecond
+                : Math.min(ownSecond, toSecond(majorityMillis - window.getRetentionMillis()));
+    }
+
+    /**
+     * Returns what the catalog leader needs to end an increase.
+     *
+     * @param isRetentionUnconfirmed whether the catalog may have forgotten the retention by which this store has purged
+     */
+    public RetentionReport.Builder describePurges(boolean isRetentionUnconfirmed) {
+        Watermark watermark = getWatermark.get();
+        long maxSecond = isRetentionUnconfirmed ? toSecond(clocks.getPresentMillis()) : getRetainedSecond();
+        long purgedSecond = Math.max(
+                Math.min(watermark.getSecond(), maxSecond),
+                watermark.getPurgedSeconds().selectRange(0, maxSecond).getToSecond());
+        return RetentionReport.newBuilder()
+                .setPurgedBeforeMillis(1_000 * purgedSecond)
+                .setExpiredBeforeMillis(1_000 * getRetainedSecond());
+    }
+
     /** Returns why the store's rows in {@code range} may be incomplete, or null if no purge affects the read. */
     public ScanPage.@Nullable Status checkRange(TimeRange range, boolean skipsExpiredRows) {
         long fromSecond = Rows.toEpochSecond(range.getFromNanos());
-        SecondRange purgedRange = watermark.getHistory().getPurgedRange();
-        if (fromSecond >= Math.max(watermark.getSecond(), purgedRange.getToSecond())) {
+        Watermark watermark = getWatermark.get();
+        SecondSet purgedSeconds = watermark.getPurgedSeconds();
+        if (fromSecond >= Math.max(watermark.getSecond(), purgedSeconds.getToSecond())) {
             return null;
         }
         // A range without an end selects the scans that are valid now.
@@ -61,11 +108,11 @@ public final class PurgePolicy {
         long retainedFromSecond = Math.max(fromSecond, retainedSecond);
         if (!skipsExpiredRows
                 && (fromSecond < watermark.getSecond()
-                        || Watermark.overlaps(purgedRange, fromSecond, Math.min(toSecond, retainedSecond)))) {
+                        || purgedSeconds.overlaps(fromSecond, Math.min(toSecond, retainedSecond)))) {
             return ScanPage.Status.OUTSIDE_RETENTION;
         }
         return retainedFromSecond < Math.min(toSecond, watermark.getSecond())
-                        || isPurgedAboveWatermark(retainedFromSecond, toSecond)
+                        || isPurgedEarly(watermark, retainedFromSecond, toSecond)
                 ? ScanPage.Status.PURGED_EARLY
                 : null;
     }
@@ -73,21 +120,25 @@ public final class PurgePolicy {
     /** Returns null unless sweeps of the present are refused. */
     public @Nullable String getUnreadyReason() {
         long presentSecond = toSecond(clocks.getPresentMillis());
-        return isPurgedAboveWatermark(presentSecond, presentSecond + 1)
+        Watermark watermark = getWatermark.get();
+        return isPurgedEarly(watermark, presentSecond, presentSecond + 1)
                 ? ("scans up to scanned_at=%s were purged, which is later than the clocks say; correct the clocks, "
                                 + "or create the file scans/%s on every replica and restart to accept the loss")
                         .formatted(
                                 Instant.ofEpochSecond(
-                                        watermark.getHistory().getPurgedRange().getToSecond()),
+                                        watermark.getPurgedSeconds().getToSecond()),
                                 ScanStore.ACCEPT_LOSS_FILE_NAME)
                 : null;
     }
 
-    /** The purge stops counting once every scan that was valid when the watermark was lowered has expired. */
-    private boolean isPurgedAboveWatermark(long fromSecond, long toSecond) {
-        return isPremature(
-                        watermark.getHistory().getLoweredAtSecond() + toSecond(RetentionWindow.MAX_FUTURE_MILLIS) + 1)
-                && Watermark.overlaps(watermark.getHistory().getPurgedRange(), fromSecond, toSecond);
+    private boolean isPurgedEarly(Watermark watermark, long fromSecond, long toSecond) {
+        return isRecentlyLowered(watermark)
+                && watermark.getPurgedSeconds().overlaps(Math.max(fromSecond, watermark.getSecond()), toSecond);
+    }
+
+    /** A purge stops counting once every scan that was valid when the watermark was lowered has expired. */
+    private boolean isRecentlyLowered(Watermark watermark) {
+        return isPremature(watermark.getLoweredAtSecond() + toSecond(RetentionWindow.MAX_FUTURE_MILLIS) + 1);
     }
 
     private long getRetainedSecond() {

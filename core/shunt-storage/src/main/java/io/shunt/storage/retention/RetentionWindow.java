@@ -41,6 +41,11 @@ public final class RetentionWindow {
         increase = topology.getState().getRetentionIncrease();
     }
 
+    /** Keeps scans for {@code minRetentionMillis} until the next {@link #update}, if that is longer than the catalog's retention. */
+    public void extendRetention(long minRetentionMillis) {
+        retentionMillis = Math.max(retentionMillis, minRetentionMillis);
+    }
+
     long getExpiredBeforeMillis(long presentMillis) {
         return Topology.computeExpiredBeforeMillis(retentionMillis, increase, presentMillis);
     }
@@ -66,6 +71,17 @@ public final class RetentionWindow {
     /** Returns the wall time at start plus the monotonic time since. */
     public long getSteadyMillis() {
         return startOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime());
+    }
+
+    /**
+     * Returns {@link #getRange} without the times that an earlier, shorter retention has expired. Some replica may have purged
+     * those, and its watermark would later drop a new scan from the others.
+     */
+    public TimeRange getWritableRange() {
+        long presentMillis = Math.min(loop.wallTimeMillis(), getSteadyMillis());
+        return getRange().toBuilder()
+                .setFromNanos(MILLISECONDS.toNanos(getExpiredBeforeMillis(presentMillis)))
+                .build();
     }
 
     public TimeRange getRange() {

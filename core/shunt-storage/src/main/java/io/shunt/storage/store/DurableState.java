@@ -23,8 +23,10 @@ public final class DurableState {
     /** Whoever changes it calls {@link #markDirty}. */
     final SegmentManifest manifest = new SegmentManifest();
 
-    /** Whoever changes it calls {@link #markDirty}. */
-    final Watermark watermark = new Watermark();
+    private Watermark watermark = Watermark.ZERO;
+
+    /** The last confirmed retention of the catalog, or 0. */
+    private long retentionMillis;
 
     private final EventLoop loop;
     private final StateFiles files;
@@ -66,7 +68,9 @@ public final class DurableState {
     void restore(List<StoreState> copies) {
         for (StoreState copy : isRestored ? List.<StoreState>of() : copies) {
             formatVersion = Math.max(formatVersion, copy.getFormatVersion());
-            watermark.merge(copy);
+            // A crash during a save leaves two different copies.
+            watermark = watermark.unite(Watermark.decode(copy.getWatermarkSecond(), copy.getWatermarkHistory()));
+            retentionMillis = Math.max(retentionMillis, copy.getRetentionMillis());
             manifest.merge(copy);
             feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
             restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
@@ -117,6 +121,28 @@ public final class DurableState {
     /** Returns the epoch second before which this node may lack confirmed rows. */
     public long getWatermarkSecond() {
         return watermark.getSecond();
+    }
+
+    public Watermark getWatermark() {
+        return watermark;
+    }
+
+    void setWatermark(Watermark newWatermark) {
+        if (!newWatermark.equals(watermark)) {
+            watermark = newWatermark;
+            markDirty();
+        }
+    }
+
+    public long getRetentionMillis() {
+        return retentionMillis;
+    }
+
+    void setRetentionMillis(long newRetentionMillis) {
+        if (newRetentionMillis != retentionMillis) {
+            retentionMillis = newRetentionMillis;
+            markDirty();
+        }
     }
 
     /** Whoever changes the result calls {@link #markDirty}. */
@@ -205,7 +231,9 @@ public final class DurableState {
                 .setRollback(getRollbacks(groupId).createState())
                 .setAcceptedLossNanos(getAcceptedLossNanos(groupId))
                 .setEpoch(getEpoch(groupId))));
-        watermark.writeTo(builder);
+        builder.setWatermarkSecond(watermark.getSecond())
+                .setWatermarkHistory(watermark.getHistory())
+                .setRetentionMillis(retentionMillis);
         manifest.writeTo(builder);
         builder.setFeedLeaseNanos(feedLeaseNanos).setFeedGeneration(feedGeneration);
         if (uncheckedStartPosition >= 0) {

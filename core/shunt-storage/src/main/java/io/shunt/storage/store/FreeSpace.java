@@ -26,6 +26,12 @@ public final class FreeSpace {
         return usableBytes > MIN_USABLE_BYTES;
     }
 
+    /** Returns whether the disk had no space for the pending writes at the last check, and starts another. */
+    boolean pollIsFull() {
+        startCheck();
+        return usableBytes >= 0 && usableBytes < SegmentWriter.MAX_PENDING_BYTES;
+    }
+
     public void startCheck() {
         if (!isChecking) {
             isChecking = true;

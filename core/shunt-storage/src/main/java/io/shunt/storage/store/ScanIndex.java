@@ -5,18 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.SecondRange;
 import io.shunt.storage.row.CacheMemory;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.RowSet;
 import io.shunt.storage.row.Rows;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * The buckets of every group, and the cache of their rows. A bucket is cached from its creation until it is evicted, and
@@ -46,13 +47,19 @@ public final class ScanIndex {
         return bucketsByGroup.computeIfAbsent(groupId, _ -> new GroupBuckets());
     }
 
-    /** Returns the seconds from {@code fromSecond} and before {@code toSecond} in which any group has rows. */
-    SortedSet<Long> listSeconds(long fromSecond, long toSecond) {
-        SortedSet<Long> seconds = new TreeSet<>();
+    /** Returns the runs of seconds from {@code fromSecond} and before {@code toSecond} in which a group has rows. */
+    List<SecondRange> listSeconds(long fromSecond, long toSecond) {
+        List<SecondRange.Builder> runs = new ArrayList<>();
         for (GroupBuckets buckets : bucketsByGroup.values()) {
-            buckets.listBuckets(fromSecond, toSecond).forEach(entry -> seconds.add(entry.getKey()));
+            for (Map.Entry<Long, Bucket> entry : buckets.listBuckets(fromSecond, toSecond)) {
+                long second = entry.getKey();
+                if (runs.isEmpty() || runs.getLast().getToSecond() != second) {
+                    runs.add(SecondRange.newBuilder().setFromSecond(second));
+                }
+                runs.getLast().setToSecond(second + 1);
+            }
         }
-        return seconds;
+        return runs.stream().map(SecondRange.Builder::build).toList();
     }
 
     long getRowCount() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
@@ -16,6 +18,7 @@ import io.shunt.storage.disk.OverlayDisk;
 import io.shunt.storage.retention.PeerClocks;
 import io.shunt.storage.retention.PurgePolicy;
 import io.shunt.storage.retention.RetentionWindow;
+import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.row.Rows;
@@ -59,6 +62,9 @@ public final class ScanStore implements SegmentWriter.Owner {
         /** Asks the peers about their disks, and returns whether by their earlier answers they can replace lost rows. */
         boolean requestRowReplacement();
 
+        /** Returns whether no group relies on this disk. */
+        boolean isSpare();
+
         /** The actions that waited for a commit have run. */
         void afterWaiters();
     }
@@ -91,6 +97,7 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     public ScanStore(
             NodeContext context,
+            TopologyPinner pinner,
             OverlayDisk disk,
             BackgroundExecutor writeExecutor,
             BackgroundExecutor readExecutor,
@@ -102,13 +109,13 @@ public final class ScanStore implements SegmentWriter.Owner {
         var log = new SegmentLog(disk);
         var stateFiles = new StateFiles(disk);
         this.writer = new SegmentWriter(context, log, writeExecutor, this);
-        this.purger = new SegmentPurger(loop, this, log, writeExecutor, listener);
+        this.purger = new SegmentPurger(loop, this, pinner, log, writeExecutor, listener);
         this.state = new DurableState(loop, stateFiles, writeExecutor, () -> {
             purger.deleteExpiredFiles();
             listener.onProgress();
         });
         this.clocks = new PeerClocks(loop);
-        this.purgePolicy = new PurgePolicy(window, clocks, state.watermark);
+        this.purgePolicy = new PurgePolicy(window, clocks, state::getWatermark);
         this.uptimeOffsetMillis = -NANOSECONDS.toMillis(loop.nanoTime());
         Metrics metrics = context.metrics();
         this.damage = new SegmentDamage(state, metrics);
@@ -190,15 +197,40 @@ public final class ScanStore implements SegmentWriter.Owner {
                 .orElse(null);
     }
 
-    public void raiseWatermark(long epochSecond) {
-        if (epochSecond > state.getWatermarkSecond()) {
-            state.watermark.raise(epochSecond, index.listSeconds(state.getWatermarkSecond(), epochSecond));
-            state.markDirty();
+    /** Applies the catalog's retention. Call it again whenever the store has opened, because the disk records the retention too. */
+    public void updateRetention(Topology topology) {
+        window.update(topology);
+        if (topology.getState().getIsRetentionUnconfirmed()) {
+            window.extendRetention(state.getRetentionMillis());
+        } else if (isOpen()) {
+            state.setRetentionMillis(window.getRetentionMillis());
         }
     }
 
+    /** Drops the rows before {@code epochSecond}. */
+    void raiseWatermark(long epochSecond) {
+        if (epochSecond > state.getWatermarkSecond()) {
+            state.setWatermark(state.getWatermark()
+                    .raise(epochSecond, index.listSeconds(state.getWatermarkSecond(), epochSecond)));
+        }
+    }
+
+    /** Stops vouching for the seconds that {@code other} has purged. */
+    public void inheritWatermark(Watermark other) {
+        raiseWatermark(other.getSecond());
+        state.setWatermark(state.getWatermark().unite(other));
+    }
+
+    /** Returns the times in the retention for which the store has its rows. */
     public TimeRange getAcceptedRange() {
-        TimeRange range = window.getRange();
+        return limitToWatermark(window.getRange());
+    }
+
+    public TimeRange getWritableRange() {
+        return limitToWatermark(window.getWritableRange());
+    }
+
+    private TimeRange limitToWatermark(TimeRange range) {
         long watermarkNanos = SECONDS.toNanos(state.getWatermarkSecond());
         return watermarkNanos > range.getFromNanos()
                 ? range.toBuilder().setFromNanos(watermarkNanos).build()
@@ -318,7 +350,14 @@ public final class ScanStore implements SegmentWriter.Owner {
     private void runMaintenance() {
         loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
         index.evictIdleBuckets();
-        if (loader.isLoaded() && window.isFromCatalog()) {
+        if (!loader.isLoaded() || !window.isFromCatalog()) {
+            return;
+        }
+        if (purgePolicy.isPremature(state.getWatermarkSecond()) && listener.isSpare()) {
+            // The watermark would discard copied rows. A copy inherits those of its sources.
+            state.setWatermark(Watermark.ZERO);
+            reload();
+        } else {
             purger.expireSegments();
             retiredSegments.deleteSegments(/* afterId= */ 0);
             loader.retryUnreadableSegment();

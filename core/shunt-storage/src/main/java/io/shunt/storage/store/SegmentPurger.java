@@ -1,9 +1,11 @@
 package io.shunt.storage.store;
 
+import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,33 +13,67 @@ import org.slf4j.LoggerFactory;
 final class SegmentPurger {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentPurger.class);
 
+    /** How long a node with a full disk waits for a pin. The catalog may lack its majority because it shares that disk. */
+    private static final long FULL_DISK_PIN_TIMEOUT_MILLIS = 10_000;
+
     private final EventLoop loop;
     private final ScanStore store;
+    private final TopologyPinner pinner;
     private final SegmentLog log;
     private final BackgroundExecutor writeExecutor;
     private final ScanStore.Listener listener;
     /** The segments to delete once the state is durable. */
     private final List<SegmentFile> expiredFiles = new ArrayList<>();
 
+    /** The time at which the pending pin started, or null. */
+    private Blocks.@Nullable Timestamp pinStartTime;
+
     SegmentPurger(
             EventLoop loop,
             ScanStore store,
+            TopologyPinner pinner,
             SegmentLog log,
             BackgroundExecutor writeExecutor,
             ScanStore.Listener listener) {
         this.loop = loop;
         this.store = store;
+        this.pinner = pinner;
         this.log = log;
         this.writeExecutor = writeExecutor;
         this.listener = listener;
     }
 
+    /**
+     * Purges the segments that had expired before a pin started, by the retention that the pin returns. A node that has missed
+     * an increase thus purges nothing, unless its disk is full and it cannot reach the catalog.
+     */
     void expireSegments() {
         var now = new Blocks.Timestamp(store.getTimestamp().uptimeMillis(), loop.wallTimeMillis());
-        List<Segment> expiredSegments = store.getSegments().values().stream()
-                .filter(segment -> store.purgePolicy.isExpired(segment, now))
+        if (pinStartTime == null) {
+            if (!listExpiredSegments(now).isEmpty()) {
+                pinStartTime = now;
+                pinner.pinTopology(() -> {
+                    pinStartTime = null;
+                    if (store.isLoaded()) {
+                        purgeSegments(now);
+                    }
+                });
+            }
+        } else if (now.uptimeMillis() - pinStartTime.uptimeMillis() >= FULL_DISK_PIN_TIMEOUT_MILLIS
+                && (store.freeSpace.pollIsFull() || store.writer.getFailure() != null)) {
+            purgeSegments(now);
+        }
+        store.index.removeBefore(store.state.getWatermarkSecond());
+    }
+
+    private List<Segment> listExpiredSegments(Blocks.Timestamp time) {
+        return store.getSegments().values().stream()
+                .filter(segment -> store.purgePolicy.isExpired(segment, time) && !store.damage.contains(segment.id))
                 .toList();
-        for (Segment segment : expiredSegments) {
+    }
+
+    private void purgeSegments(Blocks.Timestamp time) {
+        for (Segment segment : listExpiredSegments(time)) {
             if (tryRemoveSegment(segment)) {
                 store.raiseWatermark(segment.maxEpochSecond + 1);
             }

@@ -206,14 +206,14 @@ final class StoreLoader {
                 .findMissingIds(segmentIds, lastSegmentId)
                 .forEach(id -> store.damage.recordDamage(SegmentFile.ofSegment(id), "is missing"));
         if (acceptsLoss) {
-            store.state.watermark.reset();
+            store.state.setWatermark(store.state.getWatermark().reset());
             store.state.manifest.markUnchecked(lastSegmentId);
         } else if (store.isWatermarkAhead()) {
             // The index omits rows below the watermark, so it can be lowered only before the segments are loaded.
             LOG.warn(
                     "Lowering the purge watermark={}, which is later than the wall clock",
                     Instant.ofEpochSecond(store.state.getWatermarkSecond()));
-            store.state.watermark.lower(MILLISECONDS.toSeconds(loop.wallTimeMillis()));
+            store.state.setWatermark(store.state.getWatermark().lower(MILLISECONDS.toSeconds(loop.wallTimeMillis())));
         }
         listener.onOpened();
         loadNextSegment();

@@ -154,7 +154,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     @Override
     public void writeWithinRetention(
             List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
-        TimeRange range = window.getRange();
+        TimeRange range = window.getWritableRange();
         Failure refusal = checkAdmission(scans, range);
         if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
             startScanWrite(scans, refusal, timeoutNanos, onOutcome);
@@ -172,7 +172,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     @Override
     public void write(List<EncodedScan> scans, long timeoutNanos, Consumer<@Nullable Failure> onOutcome) {
-        startScanWrite(scans, checkAdmission(scans, window.getRange()), timeoutNanos, onOutcome);
+        startScanWrite(scans, checkAdmission(scans, window.getWritableRange()), timeoutNanos, onOutcome);
     }
 
     /** Like {@link #write}, for one of the {@link DecisionRows}. Its station must be known, and the caller limits its memory. */

@@ -1,0 +1,56 @@
+package io.shunt.protocol;
+
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.PendingIncrease;
+import io.shunt.protocol.wire.RetentionIncrease;
+import io.shunt.protocol.wire.RetentionReport;
+import java.util.List;
+
+/**
+ * The catalog's two steps of an increase of the retention. Between them, writes and reads treat the previous retention as the
+ * one that has expired scans. The second takes the final bound from the intake nodes' purges, so it trusts no single clock.
+ */
+public final class RetentionIncreases {
+    private RetentionIncreases() {}
+
+    /** Returns the record for the successor of {@code previous}, whose retention may be longer. */
+    public static RetentionIncrease startIncrease(ClusterState previous) {
+        RetentionIncrease earlier = previous.getRetentionIncrease();
+        long retentionMillis = previous.getRetentionMillis();
+        return earlier.toBuilder()
+                .setShortestRetentionMillis(selectShorter(retentionMillis, earlier.getShortestRetentionMillis()))
+                .setPending(PendingIncrease.newBuilder()
+                        .setEpoch(previous.getEpoch() + 1)
+                        .setPreviousRetentionMillis(selectShorter(
+                                retentionMillis, earlier.getPending().getPreviousRetentionMillis())))
+                .build();
+    }
+
+    /**
+     * @param reports not empty, and each from a node that knows of the pending {@code increase}
+     * @param hasSilentNodes whether some intake node is not among them. It may have purged whatever has expired by now
+     */
+    public static RetentionIncrease completeIncrease(
+            RetentionIncrease increase, List<RetentionReport> reports, boolean hasSilentNodes) {
+        long expiredBeforeMillis = hasSilentNodes
+                ? reports.stream()
+                        .mapToLong(RetentionReport::getExpiredBeforeMillis)
+                        .sorted()
+                        .toArray()[reports.size() / 2]
+                : 0;
+        long shortestRetentionMillis = increase.getShortestRetentionMillis();
+        for (RetentionReport report : reports) {
+            expiredBeforeMillis = Math.max(expiredBeforeMillis, report.getPurgedBeforeMillis());
+            shortestRetentionMillis = selectShorter(shortestRetentionMillis, report.getRecordedRetentionMillis());
+        }
+        return RetentionIncrease.newBuilder()
+                .setExpiredBeforeMillis(expiredBeforeMillis)
+                .setShortestRetentionMillis(shortestRetentionMillis)
+                .build();
+    }
+
+    /** {@code optionalMillis} is 0 if it is absent. */
+    private static long selectShorter(long millis, long optionalMillis) {
+        return optionalMillis == 0 ? millis : Math.min(millis, optionalMillis);
+    }
+}
