@@ -3,6 +3,8 @@ package io.shunt.catalog;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.ClusterSetting;
+import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.RetentionIncrease;
@@ -14,7 +16,7 @@ import java.util.Set;
 final class SettingChanges {
     private static final int MAX_PREVIOUS_VALUE_COUNT = 32;
 
-    /** The time for an increase to reach the intake nodes, which purge by the previous retention until then, plus their clock skew. */
+    /** The time for an increase to reach the intake nodes of release 0.5.0, which purge by the previous retention until then. */
     private static final long PROPAGATION_MARGIN_MILLIS = 60_000;
 
     private SettingChanges() {}
@@ -30,6 +32,9 @@ final class SettingChanges {
             ClusterSetting setting = ClusterSetting.fromKey(value.getKey());
             recordPreviousValue(topology, setting.encodeValue(topology));
             setting.setValue(topology, value.getValue());
+            if (setting == ClusterSetting.RETENTION && request.getAllowDataLoss()) {
+                topology.clearIsRetentionUnconfirmed();
+            }
         }
         if (topology.getRetentionMillis() < previousRetentionMillis && !request.getAllowDataLoss()) {
             throw new ShuntException(
@@ -40,7 +45,7 @@ final class SettingChanges {
     }
 
     /** Keeps a setting's first value, which an unedited cluster file has, and its newest ones. */
-    private static void recordPreviousValue(ClusterState.Builder topology, SettingValue value) {
+    static void recordPreviousValue(ClusterState.Builder topology, SettingValue value) {
         List<SettingValue> recordedValues = topology.getPreviousSettingsList().stream()
                 .filter(other -> other.getKey().equals(value.getKey()))
                 .toList();
@@ -65,6 +70,11 @@ final class SettingChanges {
         long retentionMillis = previous.getRetentionMillis();
         if (next.getRetentionMillis() <= retentionMillis) {
             return next;
+        }
+        if (FeatureGate.V0_6.isOpen(next)) {
+            return next.toBuilder()
+                    .setRetentionIncrease(RetentionIncreases.startIncrease(previous))
+                    .build();
         }
         RetentionIncrease earlier = previous.getRetentionIncrease();
         return next.toBuilder()

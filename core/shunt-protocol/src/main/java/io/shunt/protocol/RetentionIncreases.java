@@ -27,6 +27,8 @@ public final class RetentionIncreases {
     }
 
     /**
+     * Returns the record with the final bound.
+     *
      * @param reports not empty, and each from a node that knows of the pending {@code increase}
      * @param hasSilentNodes whether some intake node is not among them. It may have purged whatever has expired by now
      */

@@ -4,6 +4,7 @@ import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.EpochTurns;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.RetentionReports;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Topology;
@@ -40,6 +41,7 @@ public final class PlacementController implements Component {
     private final ReplicatedLog log;
     private final EpochTurns turns;
     private final BackgroundExecutor background;
+    private final RetentionReports retentionReports = new RetentionReports();
     private Topology topology = Positions.EMPTY.topology();
 
     /** Null unless this replica leads. */
@@ -109,6 +111,7 @@ public final class PlacementController implements Component {
         FleetHealth health = detector.advanceRound(base);
         if (health != null) {
             latestHealth = health;
+            retentionReports.advanceRound(base);
             sendTimers(detector.encodeTimers());
         }
         if (health == null || isUpdating) {
@@ -144,6 +147,12 @@ public final class PlacementController implements Component {
     private void evaluatePlacement(FleetHealth health, Consumer<Optional<ClusterState>> onPlanned) {
         Topology base = topology;
         boolean mayEndRebalance = rebalanceRoundCount >= MIN_REBALANCE_ROUND_COUNT;
+        Optional<ClusterState> retentionChange =
+                retentionReports.planNextTopology(base, health.replyByNodeId().values());
+        if (retentionChange.isPresent()) {
+            onPlanned.accept(retentionChange);
+            return;
+        }
         // The cost grows with the fleet, and this event loop answers pins.
         background.submit(
                 () -> new Evaluation(

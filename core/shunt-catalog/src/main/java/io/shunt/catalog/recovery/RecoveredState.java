@@ -4,6 +4,8 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.placement.PlannedChanges;
+import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogGeneration;
@@ -162,6 +164,12 @@ final class RecoveredState {
         }
         if (summary.getTopology().getLineage().getAwaitsRestore()) {
             topology.setRetentionMillis(clusterFile.getRetentionMillis());
+        }
+        if (!survey.hasMajorityOfRecords() && FeatureGate.V0_6.isOpen(topology.build())) {
+            // The intake nodes that are down may know of an increase.
+            ClusterState previous =
+                    topology.clone().setEpoch(topology.getEpoch() - 1).build();
+            topology.setIsRetentionUnconfirmed(true).setRetentionIncrease(RetentionIncreases.startIncrease(previous));
         }
     }
 }
