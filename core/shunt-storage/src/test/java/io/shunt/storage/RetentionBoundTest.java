@@ -184,7 +184,7 @@ class RetentionBoundTest {
             switch (random.nextInt(10)) {
                 case 0, 1, 2 -> {
                     int station = random.nextInt(3) == 0 ? 4 : 0;
-                    Instant time = cluster.getTime().minusSeconds(random.nextInt(2) * random.nextInt(400));
+                    Instant time = cluster.getTime().minusSeconds(random.nextInt(2) * (long) random.nextInt(400));
                     EncodedScan scan = cluster.createScan(station, time);
                     if (cluster.write(List.of(scan)).equals("CONFIRMED") && station == 0) {
                         timeByKey.put(scan.key(), time);
