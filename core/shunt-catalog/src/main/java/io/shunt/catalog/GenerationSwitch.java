@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -232,6 +233,12 @@ public final class GenerationSwitch {
         if (!listener.isCurrent() || log.getLeaderId() == null) {
             listPeers().forEach(this::sendProbe);
         }
+    }
+
+    /** Asks a replica that this one's topology lacks to announce a later generation. */
+    public void probeReplica(Member replica) {
+        context.network().setAddress(replica.getId(), replica.getAddress());
+        sendProbe(context.network().getPeer(replica.getId()));
     }
 
     private void sendProbe(Peer peer) {

@@ -96,7 +96,7 @@ public interface ReplicatedLog extends Component {
         /** Returns records from which {@link #restoreSnapshot} rebuilds the current state. */
         List<ByteString> createSnapshot();
 
-        /** Replaces the state, by the empty one if there are no records. It keeps references into {@code records}, which may be mapped from a file. */
+        /** Replaces the state, by the empty one if there are no records. Each access to {@code records} may read a file, and only during this call. */
         void restoreSnapshot(List<ByteString> records);
     }
 }

@@ -44,7 +44,7 @@ final class GenerationDirectories {
         if (latest.isEmpty()) {
             return new LogDirectory(root, null);
         }
-        ByteString topology = SnapshotFiles.map(
+        ByteString topology = SnapshotFiles.readAllRecords(
                         latest.get().resolve(TOPOLOGY_FILE_NAME).toFile())
                 .getFirst();
         return new LogDirectory(latest.get(), new Topology(ClusterState.parseFrom(topology)));

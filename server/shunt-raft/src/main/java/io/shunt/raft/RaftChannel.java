@@ -79,16 +79,14 @@ final class RaftChannel implements AutoCloseable {
         ByteString handle(ByteString request) throws IOException;
     }
 
-    RaftChannel(NodeContext context, Topology topology, LongSupplier generationId) {
+    RaftChannel(NodeContext context, Topology topology, List<String> replicaIds, LongSupplier generationId) {
         this.generationId = generationId;
         this.context = context;
         this.topology = topology;
         loop = context.loop();
         blobs = BlobTransfers.createWithoutRetries(loop);
         ownAddress = CatalogMessages.getAddress(topology, context.nodeId());
-        peerIds = CatalogMessages.getReplicaIds(topology).stream()
-                .filter(id -> !id.equals(context.nodeId()))
-                .toList();
+        peerIds = replicaIds.stream().filter(id -> !id.equals(context.nodeId())).toList();
         for (String peerId : peerIds) {
             executorByPeer.put(
                     peerId,

@@ -1,5 +1,6 @@
 package io.shunt.raft;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.util.FileUtils;
 
 /** The files of the Raft group, with the syncs that Ratis omits: it syncs no directory and no received snapshot. */
 final class RatisDirectory {
@@ -57,6 +59,15 @@ final class RatisDirectory {
         // Ratis formats a directory that has no term, and that deletes its snapshots.
         metadataFiles.writeTerm(Generations.SEED_POSITION.getCurrentTerm());
         snapshots.writeSeed(records);
+    }
+
+    /** Deletes the log atomically. No server may have it open. */
+    void discardLog() throws IOException {
+        Path discarded = root.resolve("discarded-log");
+        FileUtils.deleteFully(discarded);
+        Files.move(groupDirectory, discarded, ATOMIC_MOVE);
+        DurableFiles.sync(root);
+        FileUtils.deleteFully(discarded);
     }
 
     /** Rolls back failed metadata writes. */

@@ -53,6 +53,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private @Nullable WitnessQuorum witnesses;
     private @Nullable StateMachine catalog;
     private Runnable onStatusChanged = () -> {};
+    private @Nullable Topology clusterFile;
     private @Nullable Topology topology;
 
     /** Null in the first generation. */
@@ -99,6 +100,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void start() {
+        clusterFile = topology;
         try {
             openGeneration(generationDirectories.findLatestDirectory(), RaftLog.INVALID_LOG_INDEX);
         } catch (IOException e) {
@@ -266,18 +268,27 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void openGeneration(LogDirectory log, long catalogIndex) {
+        openGeneration(log, CatalogMessages.getReplicaIds(getMembers(log)), catalogIndex);
+    }
+
+    private Topology getMembers(LogDirectory log) {
+        return Objects.requireNonNullElse(log.topology(), requireNonNull(clusterFile));
+    }
+
+    private void openGeneration(LogDirectory log, List<String> replicaIds, long catalogIndex) {
         generation = log.topology() == null ? null : log.topology().getState().getGeneration();
-        Topology members = Objects.requireNonNullElse(log.topology(), requireNonNull(topology));
+        Topology members = getMembers(log);
         var channel = new RaftChannel(
                 context,
                 members,
+                replicaIds,
                 () -> getGeneration(requireNonNull(catalog).getCatalogId()).getId());
-        if (topology.getEpoch() == 0 || topology.getEpoch() > members.getEpoch()) {
+        if (requireNonNull(topology).getEpoch() == 0 || topology.getEpoch() > members.getEpoch()) {
             channel.setTopology(topology);
         }
         environment = new RatisSession.Environment(
                 context,
-                CatalogMessages.getReplicaIds(members),
+                replicaIds,
                 log.topology() != null,
                 new RatisDirectory(log.path()),
                 snapshotIntervalBytes,
@@ -287,8 +298,38 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 this::onSessionStatusChanged,
                 cause -> halt(
                         "%s, and may have changes that the others lack; to discard them, keep a copy of %s, empty it and restart"
-                                .formatted(cause, directory)));
+                                .formatted(cause, directory)),
+                this::reopenFirstGeneration);
         openSession(catalogIndex);
+    }
+
+    /** Quorums must count the replicas that Raft counts. A blank log of another cluster file would elect an empty catalog. */
+    private void reopenFirstGeneration(List<String> replicaIdsOfLog, boolean isLogBlank) {
+        RatisSession ended = requireNonNull(session);
+        RatisSession.Environment previous = requireNonNull(environment);
+        List<String> replicaIds =
+                isLogBlank ? CatalogMessages.getReplicaIds(requireNonNull(clusterFile)) : replicaIdsOfLog;
+        LOG.warn("the cluster file and the catalog log list other replicas; continuing with {}", replicaIds);
+        previous.channel().close();
+        onStatusChanged.run();
+        fileExecutor.execute(() -> {
+            closeSession(ended);
+            try {
+                if (isLogBlank) {
+                    previous.directory().discardLog();
+                }
+            } catch (IOException e) {
+                context.loop()
+                        .execute(() ->
+                                halt("cannot discard a blank log: %s; empty %s and restart".formatted(e, directory)));
+            }
+            long catalogIndex = isLogBlank ? RaftLog.INVALID_LOG_INDEX : ended.getCatalogIndex();
+            context.loop().execute(() -> {
+                if (ended.equals(session) && haltReason == null) {
+                    openGeneration(new LogDirectory(directory, null), replicaIds, catalogIndex);
+                }
+            });
+        });
     }
 
     private synchronized void openSession(long catalogIndex) {

@@ -91,8 +91,18 @@ final class RatisServer implements AutoCloseable {
             updaterWatchdog = createUpdaterWatchdog(division);
         } catch (IOException | RuntimeException e) {
             server.close();
+            interruptCacheEvictionThreads();
             throw e;
         }
+    }
+
+    /** Ratis 3.3.1 never closes a log that has failed to load. Its thread has inherited the group of the calling one. */
+    private static void interruptCacheEvictionThreads() {
+        ThreadGroup group = Thread.currentThread().getThreadGroup();
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> group.parentOf(thread.getThreadGroup())
+                        && thread.getName().contains("cacheEviction"))
+                .forEach(Thread::interrupt);
     }
 
     /**
@@ -171,9 +181,8 @@ final class RatisServer implements AutoCloseable {
                 properties, TimeDuration.valueOf(400, MILLISECONDS));
         // By default a server closes itself for good after a pause of a minute.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3_650, TimeUnit.DAYS));
-        // A torn log is an old disk, from which the replica recovers.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // SegmentFiles has removed a torn tail. With any other policy, Ratis deletes what it fails to read.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
         // With composing, a follower takes queued entries for stored ones, whatever their term.
         RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SegmentFiles.MAX_APPEND_SIZE);
@@ -191,6 +200,13 @@ final class RatisServer implements AutoCloseable {
 
     boolean isAlive() {
         return division.getInfo().isAlive() && !directory.needsRecovery();
+    }
+
+    /** Returns the members in the log's configuration entry, which overrides those that the constructor got. */
+    List<String> getReplicaIds() {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> peer.getId().toString())
+                .toList();
     }
 
     boolean isCandidate() {

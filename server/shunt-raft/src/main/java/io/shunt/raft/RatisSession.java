@@ -71,6 +71,9 @@ final class RatisSession {
     private boolean isRewritingSnapshot;
     private boolean hasFailed;
 
+    /** The unapplied commands of a server that is closed as soon as it has opened. */
+    private volatile @Nullable List<ByteString> finalCommands;
+
     /** What the sessions of one generation share. {@code isSeeded} is false for the first, whose log starts empty. */
     record Environment(
             NodeContext node,
@@ -82,7 +85,14 @@ final class RatisSession {
             WitnessQuorum witnesses,
             ReplicatedLog.StateMachine catalog,
             Runnable onStatusChanged,
-            Consumer<String> onDivergence) {}
+            Consumer<String> onDivergence,
+            ReplicaMismatchListener onReplicaMismatch) {}
+
+    /** The first generation starts with the replicas of the cluster file, which may differ from those of its log. */
+    interface ReplicaMismatchListener {
+        /** The session has ended. {@code isLogBlank} tells that the log was opened with these replicas, and has no command. */
+        void onReplicaMismatch(List<String> replicaIdsOfLog, boolean isLogBlank);
+    }
 
     /**
      * @param catalogIndex the last entry that an earlier session applied to the catalog
@@ -114,7 +124,12 @@ final class RatisSession {
     }
 
     void start() {
-        Thread.ofPlatform().daemon().name("raft-start").start(this::openServer);
+        // The group tells this server's threads from those of others.
+        Thread.ofPlatform()
+                .daemon()
+                .group(new ThreadGroup("raft-session"))
+                .name("raft-start")
+                .start(this::openServer);
     }
 
     @Nullable
@@ -132,7 +147,8 @@ final class RatisSession {
     /** It blocks. Any thread may call it, after {@link #start}. */
     List<ByteString> readUnappliedCommands() throws IOException {
         var _ = server.join();
-        return stateMachine.readUnappliedCommands();
+        List<ByteString> commands = finalCommands;
+        return commands == null ? stateMachine.readUnappliedCommands() : commands;
     }
 
     boolean isLoadingSnapshot() {
@@ -227,6 +243,10 @@ final class RatisSession {
                     rpc);
             elections.attach(stateMachine.getDivision());
             awaitCatalogId(opened);
+            if (hasOtherReplicas(opened)) {
+                endBeforeRejoin(opened);
+                return;
+            }
             server.complete(opened);
             LogPosition logEnd = sequencer.readLogEnd();
             loop.execute(() -> startRejoin(logEnd));
@@ -236,6 +256,28 @@ final class RatisSession {
             server.completeExceptionally(e);
             fail(e.toString());
         }
+    }
+
+    private boolean hasOtherReplicas(RatisServer running) {
+        return !environment.isSeeded()
+                && !Set.copyOf(running.getReplicaIds()).equals(Set.copyOf(environment.replicaIds()));
+    }
+
+    /** It blocks. */
+    private void endBeforeRejoin(RatisServer opened) throws IOException {
+        try {
+            List<ByteString> commands = stateMachine.readUnappliedCommands();
+            finalCommands = commands;
+            boolean isLogBlank = environment.catalog().getCatalogId() == 0
+                    && commands.stream().allMatch(ByteString::isEmpty);
+            loop.execute(() -> reportReplicaMismatch(opened, isLogBlank));
+        } finally {
+            server.complete(opened);
+        }
+    }
+
+    private void reportReplicaMismatch(RatisServer running, boolean isLogBlank) {
+        endSession(() -> environment.onReplicaMismatch().onReplicaMismatch(running.getReplicaIds(), isLogBlank));
     }
 
     /** Blocks until the entries that this disk knows to be committed have identified its catalog, if they can. */
@@ -279,7 +321,9 @@ final class RatisSession {
         RatisServer running = server.resultNow();
         long requestCount = elections.getRequestCount();
         boolean isIdleCandidate = running.isCandidate() && requestCount == previousRequestCount;
-        if (running.isAlive() && idleCandidacyNanos < MAX_IDLE_CANDIDACY_NANOS) {
+        if (hasOtherReplicas(running)) {
+            reportReplicaMismatch(running, false);
+        } else if (running.isAlive() && idleCandidacyNanos < MAX_IDLE_CANDIDACY_NANOS) {
             loop.schedule(
                     WATCH_INTERVAL_NANOS,
                     () -> watchServer(requestCount, isIdleCandidate ? idleCandidacyNanos + WATCH_INTERVAL_NANOS : 0));
@@ -388,14 +432,16 @@ final class RatisSession {
 
     /** Any thread may call it. */
     void fail(String cause) {
-        loop.execute(() -> {
-            if (!hasFailed) {
-                hasFailed = true;
-                witnessRead.cancel();
-                appendByCommandId.values().forEach(append -> append.cancel(false));
-                onFailure.accept(cause);
-            }
-        });
+        loop.execute(() -> endSession(() -> onFailure.accept(cause)));
+    }
+
+    private void endSession(Runnable onEnded) {
+        if (!hasFailed) {
+            hasFailed = true;
+            witnessRead.cancel();
+            appendByCommandId.values().forEach(append -> append.cancel(false));
+            onEnded.run();
+        }
     }
 
     private final class RatisListener implements RatisStateMachine.Listener, GuardedRpc.Listener {

@@ -114,7 +114,12 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
-        startFromSnapshot(storage.loadLatestSnapshot());
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot == null && directory.getSnapshots().hasSnapshot()) {
+            // Ratis reports a read error as the absence of a snapshot.
+            throw new IOException("cannot read the snapshot or its digest in " + directory.getRoot());
+        }
+        startFromSnapshot(snapshot);
     }
 
     /** Ratis calls it, as a follower, when a received snapshot is about to replace the previous one and the log. */
@@ -163,8 +168,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private synchronized void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
         if (snapshot != null) {
             if (snapshot.getIndex() > catalogIndex) {
-                catalog.restoreSnapshot(
-                        SnapshotFiles.map(snapshot.getFile().getPath().toFile()));
+                SnapshotFiles.readRecords(snapshot.getFile().getPath().toFile(), catalog::restoreSnapshot);
                 catalogIndex = snapshot.getIndex();
             }
             assembler = new CommandAssembler();

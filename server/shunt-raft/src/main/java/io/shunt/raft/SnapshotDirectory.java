@@ -94,6 +94,10 @@ final class SnapshotDirectory {
         DurableFiles.sync(snapshotDirectory);
     }
 
+    boolean hasSnapshot() throws IOException {
+        return !Files.notExists(snapshotDirectory) && findNewestSnapshot(listTree(snapshotDirectory)) != null;
+    }
+
     void deleteReceivedFiles() throws IOException {
         FileUtils.deleteFully(transferDirectory);
     }

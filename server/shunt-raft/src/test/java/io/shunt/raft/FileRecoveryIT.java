@@ -2,13 +2,18 @@ package io.shunt.raft;
 
 import static io.shunt.raft.ScriptedGroup.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,6 +122,72 @@ class FileRecoveryIT {
 
         group.waitUntilUnready("from index=0");
         assertThat(group.resolvePath("current/log_0-1")).hasBinaryContent(content);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current/log_0-1", "current/log_inprogress_2"})
+    void keepsASegmentAfterAReadError(String name) throws IOException {
+        group.stopReplica();
+        Path segment = group.resolvePath(name);
+
+        assertThatThrownBy(() -> SegmentFiles.recoverFiles(segment.getParent(), TermIndex.INITIAL_VALUE, file -> {
+                    if (file.equals(segment)) {
+                        throw new IOException("Input/output error");
+                    }
+                    return Files.readAllBytes(file);
+                }))
+                .hasMessageContaining("cannot read " + segment);
+
+        assertContinuesAfter(ENTRIES[3], "a", "b", "c", "d", "next");
+    }
+
+    /** Ratis loads the snapshot after the check of the segments, and before it reads them itself. */
+    @Test
+    void keepsASegmentThatRatisFailsToLoad() throws IOException {
+        group.stopReplica();
+        writeFile("sm/snapshot.1_0", group.encodeSnapshot("a"));
+        byte[] content = Files.readAllBytes(group.resolvePath("current/log_0-1"));
+        content[20] ^= 1;
+        Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+        group.onSnapshotRestored = () ->
+                assertThatCode(() -> writeFile("current/log_0-1", content)).doesNotThrowAnyException();
+
+        group.startReplica();
+
+        group.waitUntilUnready("after a failure");
+        assertThat(group.resolvePath("current/log_0-1")).hasBinaryContent(content);
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread ->
+                        !earlierThreads.contains(thread) && thread.getName().contains("cacheEviction"))
+                .allSatisfy(thread ->
+                        assertThat(thread.join(Duration.ofSeconds(30))).isTrue());
+    }
+
+    @Test
+    void keepsTheEntriesBeforeEveryTruncationAndEveryCorruptByteOfTheLastSegment() throws IOException {
+        group.stopReplica();
+        Path segment = group.resolvePath("current/log_inprogress_2");
+        int entryBytes = Byte.BYTES + ENTRIES[2].getSerializedSize() + Integer.BYTES;
+        int headerBytes = "RaftLog1".length();
+        byte[] padded = Arrays.copyOf(Files.readAllBytes(segment), headerBytes + 3 * entryBytes);
+
+        for (int offset = 0; offset < padded.length; offset++) {
+            byte[] corrupt = padded.clone();
+            corrupt[offset] ^= (byte) 0x82;
+            int intactEntryCount = Math.max(0, offset - headerBytes) / entryBytes;
+            for (byte[] damaged : List.of(corrupt, Arrays.copyOf(padded, offset))) {
+                Files.write(segment, damaged);
+
+                SegmentFiles.recoverFiles(segment.getParent(), TermIndex.INITIAL_VALUE);
+
+                if (intactEntryCount == 0) {
+                    assertThat(segment).doesNotExist();
+                } else {
+                    assertThat(segment)
+                            .hasBinaryContent(Arrays.copyOf(padded, headerBytes + intactEntryCount * entryBytes));
+                }
+            }
+        }
     }
 
     @Test

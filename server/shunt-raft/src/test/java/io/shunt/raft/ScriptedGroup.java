@@ -75,6 +75,8 @@ final class ScriptedGroup implements AutoCloseable {
     private TestNode node;
     private RatisLog log;
 
+    volatile Runnable onSnapshotRestored = () -> {};
+
     ScriptedGroup(Path root) throws IOException {
         this.root = root;
         ClusterState.Builder clusterFile = ClusterState.newBuilder();
@@ -439,6 +441,7 @@ final class ScriptedGroup implements AutoCloseable {
 
         @Override
         public void restoreSnapshot(List<ByteString> records) {
+            onSnapshotRestored.run();
             appliedCommands.clear();
             records.forEach(this::apply);
         }

@@ -1,11 +1,13 @@
 package io.shunt.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,7 +27,22 @@ class SnapshotFilesTest {
         File file = directory.resolve("snapshot").toFile();
         SnapshotFiles.write(file, RECORDS);
 
-        assertThat(SnapshotFiles.map(file)).isEqualTo(RECORDS);
+        assertThat(SnapshotFiles.readAllRecords(file)).isEqualTo(RECORDS);
+    }
+
+    @Test
+    void reportsARecordThatBecomesUnreadableAfterTheCheck() throws IOException {
+        File file = directory.resolve("snapshot").toFile();
+        SnapshotFiles.write(file, RECORDS);
+
+        try (RandomAccessFile writer = new RandomAccessFile(file, "rw")) {
+            assertThatThrownBy(() -> SnapshotFiles.readRecords(file, records -> {
+                        assertThatCode(() -> writer.setLength(0)).doesNotThrowAnyException();
+                        var _ = records.getLast();
+                    }))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining(file.toString());
+        }
     }
 
     @Test
@@ -40,7 +57,7 @@ class SnapshotFilesTest {
             for (byte[] damaged : List.of(corrupt, Arrays.copyOf(content, index))) {
                 File file = Files.write(Files.createTempFile(directory, "damaged", ""), damaged)
                         .toFile();
-                assertThatThrownBy(() -> SnapshotFiles.map(file)).isInstanceOf(IOException.class);
+                assertThatThrownBy(() -> SnapshotFiles.readAllRecords(file)).isInstanceOf(IOException.class);
             }
         }
     }

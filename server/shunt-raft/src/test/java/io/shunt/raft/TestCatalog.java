@@ -194,12 +194,40 @@ final class TestCatalog implements AutoCloseable {
     }
 
     private void startReplica(int index) {
+        startReplica(index, clusterFile.build());
+    }
+
+    /** Starts a replica with a cluster file that lists no other replica. */
+    void startAsOnlyReplica(int index) {
+        List<Member> members = clusterFile.getMembersList().stream()
+                .filter(member ->
+                        member.getRole() != NodeRole.CATALOG || member.getId().equals(getId(index)))
+                .toList();
+        startReplica(
+                index,
+                clusterFile.build().toBuilder()
+                        .clearMembers()
+                        .addAllMembers(members)
+                        .build());
+    }
+
+    /** Edits only the cluster file, whose replicas precede its witnesses. */
+    void enterReplicaInClusterFile(int index) throws IOException {
+        clusterFile.addMembers(
+                index,
+                Member.newBuilder()
+                        .setId(getId(index))
+                        .setRole(NodeRole.CATALOG)
+                        .setAddress(reserveAddress(portReservations)));
+    }
+
+    private void startReplica(int index, ClusterState file) {
         TestNode node = new TestNode(getId(index));
         RatisLog log =
                 new RatisLog(node.context, getDirectory(index), root.resolve("admin.token"), SNAPSHOT_INTERVAL_BYTES);
         var catalog = new CatalogReplica(node.context, log, node.background, node.background, node::setTopology);
         replicaByIndex.put(index, new Replica(node, log, catalog));
-        node.start(new Topology(clusterFile.build()), catalog);
+        node.start(new Topology(file), catalog);
     }
 
     RatisLog getLog(int index) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.catalog.CatalogMessages;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.CatalogStateMachine;
 import io.shunt.catalog.GenerationSwitch;
@@ -17,6 +18,8 @@ import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.TokenGrant;
@@ -112,6 +115,12 @@ public final class CatalogRecovery {
         if (attempt == null || attempt.phase != Phase.SURVEYING) {
             return "the catalog is initializing";
         }
+        List<String> unlistedIds =
+                attempt.listUnlistedReplicas().stream().map(Member::getId).toList();
+        if (!unlistedIds.isEmpty()) {
+            return "this disk is empty, and the catalog has the replicas %s, which the cluster file lacks; start them, or restart this node with a cluster file that lists them (without them: shunt catalog recover --force)"
+                    .formatted(unlistedIds);
+        }
         return "the catalog is empty, and needs an answer from every other node, or the records of most; %s; start them, or run: shunt catalog recover --force"
                 .formatted(attempt.describeSilentNodes());
     }
@@ -186,6 +195,8 @@ public final class CatalogRecovery {
                 phase = Phase.WAITING_FOR_DISK;
                 firstTopology.commitTopology(
                         clusterFile.getState(), survey.getSummary().getHasUnrecordedHistory(), this::endAttempt);
+            } else if (request == null && !listUnlistedReplicas().isEmpty()) {
+                listUnlistedReplicas().forEach(generations::probeReplica);
             } else if (hasAllAnswers || hasTimedOut) {
                 RecoveryResult refusal = findRefusal(content);
                 if (refusal == null) {
@@ -194,6 +205,17 @@ public final class CatalogRecovery {
                     finishAttempt(refusal);
                 }
             }
+        }
+
+        /**
+         * Returns the recorded replicas that the cluster file lacks. The election of an empty log has proved only that those of
+         * the file are empty, so the others may be a running catalog.
+         */
+        private List<Member> listUnlistedReplicas() {
+            List<String> listedIds = CatalogMessages.getReplicaIds(clusterFile);
+            return survey.getSummary().getTopology().getMembersList().stream()
+                    .filter(member -> member.getRole() == NodeRole.CATALOG && !listedIds.contains(member.getId()))
+                    .toList();
         }
 
         /** Promises also exclude a lower generation that has started since, so the attempt must continue past it. */
@@ -256,6 +278,9 @@ public final class CatalogRecovery {
         }
 
         private @Nullable RecoveryResult findRefusal(LogContent logContent) {
+            if (request == null && !listUnlistedReplicas().isEmpty()) {
+                return createRefusal(ErrorCode.VERSION_CONFLICT, "a replica was added during the recovery");
+            }
             RecoveryResult missingQuorum = findMissingQuorum(logContent);
             // An empty catalog refuses queries until the operator restores or imports rules.
             if (missingQuorum != null || newToken != null || request == null) {
