@@ -3,6 +3,7 @@
  *
  * The log alternates activations and seals, so a position is one number, and position / 2 is its generation. A seal is committed
  * once most replicas of its generation have entered that generation. A replica's position never falls: pin.pml covers restarts.
+ * The exception is the last added replica, which may restart, and answers from the seal's position if its process is older than the seal.
  * A coordinator may start from the cluster file, and a replica answers until it knows of its own removal.
  *
  * Safety (P3, P4): a round returns at least every position that was returned before it started.
@@ -11,6 +12,7 @@
  *   FIXED_REPLICAS  a coordinator keeps the replicas with which it started the round
  *   TWO_AT_ONCE     a seal changes two replicas
  *   EARLY_SEAL      a generation is sealed before most of its replicas have entered it
+ *   ANY_PROCESS     an added replica answers from the seal's position even after a restart
  */
 #define N 5
 #define MAX_POSITION 5
@@ -39,7 +41,15 @@ byte replicas[3] = { 7, 15, 31 };
 #define MAY_SEAL IS_MAJORITY(HOLDERS(committed - 1), committed)
 #endif
 
+#define LAST_SEAL 4
+#ifdef ANY_PROCESS
+#define MAY_CROSS true
+#else
+#define MAY_CROSS predates_seal
+#endif
+
 byte committed, returned;
+bool predates_seal = true, has_restarted;
 byte known[N];
 
 #define APPLY(r) :: d_step { known[r] < committed -> known[r] = committed }
@@ -49,6 +59,10 @@ end:
     do
     :: d_step { committed < MAX_POSITION && (committed % 2 == 0 || MAY_SEAL) -> committed++ }
     APPLY(0) APPLY(1) APPLY(2) APPLY(3) APPLY(4)
+#ifndef SHRINK
+    :: d_step { MAY_CROSS && committed >= LAST_SEAL && known[4] < LAST_SEAL -> known[4] = LAST_SEAL }
+    :: d_step { !has_restarted -> has_restarted = true; known[4] = 0; predates_seal = committed < LAST_SEAL }
+#endif
     od
 }
 
