@@ -79,7 +79,7 @@ final class SnapshotFiles {
                 }
             });
         } catch (UncheckedIOException e) {
-            throw createReadFailure(file, e.getCause());
+            throw createReadFailure(file, e);
         }
     }
 
@@ -135,7 +135,7 @@ final class SnapshotFiles {
         }
     }
 
-    private static IOException createReadFailure(File file, IOException cause) {
+    private static IOException createReadFailure(File file, Exception cause) {
         return new IOException("cannot read %s: %s".formatted(file, cause.getMessage()), cause);
     }
 
