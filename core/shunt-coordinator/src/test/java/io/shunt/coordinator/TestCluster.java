@@ -21,6 +21,7 @@ import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.VersionPinner;
 import io.shunt.protocol.codec.EncodedScan;
@@ -274,9 +275,13 @@ final class TestCluster {
 
                 @Override
                 public @Nullable Match tryMatch(
-                        ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
+                        ScanFields scan,
+                        int[] scores,
+                        int maxMatchCount,
+                        Consumer<ScoreRanges> onRanges,
+                        StepCounter steps) {
                     beforeJoining.accept(scan);
-                    return index.tryMatch(scan, scores, Integer.MAX_VALUE, onRanges);
+                    return index.tryMatch(scan, scores, Integer.MAX_VALUE, onRanges, steps);
                 }
 
                 @Override
@@ -285,8 +290,8 @@ final class TestCluster {
                 }
 
                 @Override
-                public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers) {
-                    return index.findDemand(scan, onDemandScorers);
+                public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers, StepCounter steps) {
+                    return index.findDemand(scan, onDemandScorers, steps);
                 }
             };
         }

@@ -18,13 +18,17 @@ public interface RowMatcher extends RuleMatcher {
      * @param onRanges gets the scores for which the match is the same
      */
     @Nullable
-    Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges);
+    Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges, StepCounter steps);
 
     /** Returns how many of the rules with these distinct ids block. */
     int countBlockingRules(List<String> ruleIds);
 
     /** Returns which of {@code onDemandScorers} the verdict of {@code scan} depends on. */
-    ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers);
+    ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers, StepCounter steps);
+
+    default ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers) {
+        return findDemand(scan, onDemandScorers, StepCounter.UNLIMITED);
+    }
 
     @Override
     default Match match(Scan scan, int[] scores) {

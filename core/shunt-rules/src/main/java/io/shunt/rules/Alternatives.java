@@ -1,7 +1,7 @@
 package io.shunt.rules;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** A text in which each position has one or more choices. A choice is one code point, or {@code ss}. */
 record Alternatives(List<List<String>> positions) {
@@ -9,14 +9,19 @@ record Alternatives(List<List<String>> positions) {
     private static final int MAX_COMBINED_LENGTH = 8_192;
 
     static Alternatives of(String text) {
-        return new Alternatives(text.codePoints()
-                .mapToObj(codePoint -> List.of(Character.toString(codePoint)))
-                .toList());
+        List<List<String>> positions = new ArrayList<>(text.length());
+        for (int index = 0, end; index < text.length(); index = end) {
+            end = index + Character.charCount(text.codePointAt(index));
+            positions.add(List.of(text.substring(index, end)));
+        }
+        return new Alternatives(positions);
     }
 
     /** Returns the text with the first choice of each position. */
     String getFirst() {
-        return positions.stream().map(List::getFirst).collect(Collectors.joining());
+        var text = new StringBuilder(positions.size());
+        positions.forEach(choices -> text.append(choices.getFirst()));
+        return text.toString();
     }
 
     /** Returns whether the combinations are few enough to be listed. Otherwise a {@link Lattice} searches them. */

@@ -1,15 +1,12 @@
 package io.shunt.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.shunt.protocol.StepCounter;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A single-byte encoding in which another system may have decoded UTF-8, so that {@code ö} became {@code Ã¶}. */
@@ -25,6 +22,10 @@ enum CodePage {
     private static final int ASCII_END = 0x80;
     private static final int MIN_LEAD_BYTE = 0xC2;
     private static final int MAX_SEQUENCE_LENGTH = 4;
+    private static final int STEPS_PER_POSITION = 6;
+
+    /** For each length of a UTF-8 sequence, the lowest code point that needs it. */
+    private static final int[] MIN_CODE_POINTS = {0, 0, 0x80, 0x800, 0x10000};
 
     /** The character of each byte from {@link #ASCII_END}. An undefined byte has the control character of its value. */
     private final String characters;
@@ -68,21 +69,26 @@ enum CodePage {
 
     /** Decodes each run of non-ASCII characters whose bytes in this code page are valid UTF-8. */
     String repairText(String text) {
-        Alternatives repairs = hasSequence(text, exactBytes) ? repairExactly(Alternatives.of(text)) : null;
+        return repairText(text, StepCounter.UNLIMITED);
+    }
+
+    String repairText(String text, StepCounter steps) {
+        Alternatives repairs = hasSequence(text, exactBytes) ? repairExactly(Alternatives.of(text), steps) : null;
         return repairs == null ? text : repairs.getFirst();
     }
 
     /** Like {@link #repairText} for all choices of {@code pattern}. Returns null if it repairs nothing. */
     @Nullable
-    Alternatives repairExactly(Alternatives pattern) {
-        return repairRuns(pattern.positions(), exactBytes);
+    Alternatives repairExactly(Alternatives pattern, StepCounter steps) {
+        return repairRuns(pattern.positions(), exactBytes, steps);
     }
 
     /** Like {@link #repairText} for a text whose letter case may have changed since. Returns null if it repairs nothing. */
     @Nullable
-    Alternatives repairIgnoringCase(String text) {
+    Alternatives repairIgnoringCase(String text, StepCounter steps) {
+        steps.addSteps(text.length());
         return hasSequence(text, caselessBytes)
-                ? repairRuns(Alternatives.of(text).positions(), caselessBytes)
+                ? repairRuns(Alternatives.of(text).positions(), caselessBytes, steps)
                 : null;
     }
 
@@ -99,7 +105,8 @@ enum CodePage {
     }
 
     private static @Nullable Alternatives repairRuns(
-            List<List<String>> positions, Map<Character, String> bytesByCharacter) {
+            List<List<String>> positions, Map<Character, String> bytesByCharacter, StepCounter steps) {
+        steps.addSteps(STEPS_PER_POSITION * positions.size());
         List<List<String>> repairs = new ArrayList<>();
         int copiedEnd = 0;
         for (int start = 0, end; start < positions.size(); start = end + 1) {
@@ -173,13 +180,30 @@ enum CodePage {
 
     /** Returns each code point other than U+FFFD whose UTF-8 has one byte of each element of {@code sequence}. */
     private static List<String> decodeSequence(List<String> sequence) {
-        Stream<String> encodings = Stream.of("");
-        for (String bytes : sequence) {
-            encodings = encodings.flatMap(prefix -> bytes.chars().mapToObj(value -> prefix + (char) value));
+        List<String> choices = new ArrayList<>(2);
+        String leads = sequence.getFirst();
+        int payloadBitCount = 7 - sequence.size();
+        for (int index = 0; index < leads.length(); index++) {
+            // A lead byte starts with a one for each byte of its sequence, and then a zero.
+            if (leads.charAt(index) >> payloadBitCount == (2 << sequence.size()) - 2) {
+                addCodePoints(sequence, 1, leads.charAt(index) & ((1 << payloadBitCount) - 1), choices);
+            }
         }
-        return encodings
-                .map(bytes -> new String(bytes.getBytes(StandardCharsets.ISO_8859_1), UTF_8))
-                .filter(decoded -> decoded.indexOf('\uFFFD') < 0 && decoded.codePointCount(0, decoded.length()) == 1)
-                .toList();
+        return choices;
+    }
+
+    /** {@code value} has the bits of the bytes before {@code byteIndex}. */
+    private static void addCodePoints(List<String> sequence, int byteIndex, int value, List<String> choices) {
+        if (byteIndex < sequence.size()) {
+            String bytes = sequence.get(byteIndex);
+            for (int index = 0; index < bytes.length() && bytes.charAt(index) < 0xC0; index++) {
+                addCodePoints(sequence, byteIndex + 1, value << 6 | (bytes.charAt(index) & 0x3F), choices);
+            }
+        } else if (value >= MIN_CODE_POINTS[sequence.size()]
+                && value <= Character.MAX_CODE_POINT
+                && value != '\uFFFD'
+                && (value < Character.MIN_SURROGATE || value > Character.MAX_SURROGATE)) {
+            choices.add(Character.toString(value));
+        }
     }
 }

@@ -1,12 +1,14 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.StepCounter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Lists what a text may have been before other systems escaped or misdecoded it, as "Decodings" in docs/matching-specification.md defines. */
@@ -32,6 +34,9 @@ final class Decodings {
     /** The base letters of the usual European letters outside ASCII. */
     private static final List<String> LOST_LETTERS = List.of("a", "c", "e", "i", "l", "n", "o", "s", "u", "z", "ss");
 
+    /** The work of building the patterns with lost letters. */
+    private static final int STEPS_PER_POSITION = 16;
+
     private static final List<CodePage> CODE_PAGES = List.of(CodePage.values());
 
     /**
@@ -43,27 +48,26 @@ final class Decodings {
     private Decodings() {}
 
     /** Returns {@code text}, followed by its other decodings. */
-    static Set<String> listDecodings(String text, MatchingVersion version) {
+    static Set<String> listDecodings(String text, MatchingVersion version, StepCounter steps) {
         if (!version.isAtLeast(MatchingVersion.V4) || !(Escapes.hasEscape(text) || CodePage.mayBeMisdecoded(text))) {
             return Set.of(text);
         }
-        String unescaped = Escapes.unescape(text);
+        String unescaped = Escapes.unescape(text, steps);
         Set<String> decodings = new LinkedHashSet<>(List.of(text, unescaped));
         if (CodePage.mayBeMisdecoded(unescaped)) {
-            CODE_PAGES.forEach(codePage -> addRepairs(codePage, unescaped, decodings));
+            CODE_PAGES.forEach(codePage -> addRepairs(codePage, unescaped, decodings, steps));
         }
         return decodings;
     }
 
     /** Like {@link #listDecodings}, and also guesses what a change of letter case or a replacement character has lost. */
-    static Guesses guessTexts(String text, MatchingVersion version) {
-        Set<String> decodings = listDecodings(text, version);
-        if (!version.isAtLeast(MatchingVersion.V4)
-                || (decodings.size() == 1 && text.indexOf('?') < 0 && text.indexOf('\uFFFD') < 0)) {
+    static Guesses guessTexts(String text, MatchingVersion version, StepCounter steps) {
+        Set<String> decodings = listDecodings(text, version, steps);
+        if (!version.isAtLeast(MatchingVersion.V4) || (decodings.size() == 1 && !hasLostMark(text))) {
             return new Guesses(decodings, List.of());
         }
         var guesses = new Guesses(new LinkedHashSet<>(decodings), new ArrayList<>());
-        for (Alternatives pattern : listPatterns(Escapes.unescape(text))) {
+        for (Alternatives pattern : listPatterns(Escapes.unescape(text, steps), steps)) {
             if (pattern.isEnumerable()) {
                 guesses.texts().addAll(pattern.listCombinations());
             } else {
@@ -74,30 +78,39 @@ final class Decodings {
     }
 
     /** Returns what a name may have been before the letter or escape inside which a label cut it, apart from its {@code guesses}. */
-    static Guesses guessCutTexts(String text, Guesses guesses, MatchingVersion version) {
+    static Guesses guessCutTexts(String text, Guesses guesses, MatchingVersion version, StepCounter steps) {
         String shortened = Escapes.removeCutEnd(text);
         boolean isShorter = shortened.length() < text.length();
-        Guesses shortenedGuesses = isShorter ? guessTexts(shortened, version) : guesses;
+        Guesses shortenedGuesses = isShorter ? guessTexts(shortened, version, steps) : guesses;
         Set<String> texts = new LinkedHashSet<>();
         shortenedGuesses.texts().forEach(guess -> texts.add(removeCutLetter(guess, !guess.equals(shortened))));
         texts.removeAll(guesses.texts());
         return new Guesses(texts, isShorter ? shortenedGuesses.latticePatterns() : List.of());
     }
 
-    private static Set<Alternatives> listPatterns(String text) {
+    private static boolean hasLostMark(String text) {
+        return text.indexOf('?') >= 0 || text.indexOf('\uFFFD') >= 0;
+    }
+
+    private static Set<Alternatives> listPatterns(String text, StepCounter steps) {
+        steps.addSteps(STEPS_PER_POSITION * text.length());
         Set<Alternatives> patterns = new LinkedHashSet<>();
-        String marked = LOST_RUN.matcher(text).replaceAll(run -> "\uFFFD".repeat(run.end() - run.start()));
+        List<MatchResult> lostRuns =
+                hasLostMark(text) ? LOST_RUN.matcher(text).results().toList() : List.of();
+        char[] markedCharacters = text.toCharArray();
+        lostRuns.forEach(run -> Arrays.fill(markedCharacters, run.start(), run.end(), '\uFFFD'));
+        String marked = new String(markedCharacters);
         for (String source : marked.equals(text) ? List.of(text) : List.of(text, marked)) {
             for (CodePage codePage : CODE_PAGES) {
-                Alternatives repairs = codePage.repairIgnoringCase(source);
+                Alternatives repairs = codePage.repairIgnoringCase(source, steps);
                 if (repairs != null) {
                     patterns.add(repairs);
-                    patterns.add(Objects.requireNonNullElse(codePage.repairExactly(repairs), repairs));
+                    patterns.add(Objects.requireNonNullElse(codePage.repairExactly(repairs, steps), repairs));
                 }
             }
         }
         for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
-            addLostLetters(text, markCount, patterns);
+            addLostLetters(text, lostRuns, markCount, patterns);
         }
         return patterns;
     }
@@ -128,28 +141,29 @@ final class Decodings {
         return isDecoded ? text.substring(0, text.offsetByCodePoints(text.length(), -1)) : text;
     }
 
-    private static void addRepairs(CodePage codePage, String text, Set<String> decodings) {
-        Alternatives repairs = codePage.repairIgnoringCase(text);
+    private static void addRepairs(CodePage codePage, String text, Set<String> decodings, StepCounter steps) {
+        Alternatives repairs = codePage.repairIgnoringCase(text, steps);
         if (repairs != null) {
-            addRepair(codePage, repairs.getFirst(), decodings);
+            addRepair(codePage, repairs.getFirst(), decodings, steps);
         }
-        String repaired = codePage.repairText(text);
+        String repaired = codePage.repairText(text, steps);
         if (repaired.length() < text.length()) {
-            addRepair(codePage, repaired, decodings);
+            addRepair(codePage, repaired, decodings, steps);
         }
     }
 
     /** A text can be misdecoded twice. */
-    private static void addRepair(CodePage codePage, String repaired, Set<String> decodings) {
+    private static void addRepair(CodePage codePage, String repaired, Set<String> decodings, StepCounter steps) {
         decodings.add(repaired);
-        decodings.add(codePage.repairText(repaired));
+        decodings.add(codePage.repairText(repaired, steps));
     }
 
     /** Adds the pattern with a lost letter for each {@code markCount} characters, in each lost run that they divide. */
-    private static void addLostLetters(String text, int markCount, Set<Alternatives> patterns) {
+    private static void addLostLetters(
+            String text, List<MatchResult> lostRuns, int markCount, Set<Alternatives> patterns) {
         List<List<String>> positions = new ArrayList<>();
         int copiedEnd = 0;
-        for (Matcher run = LOST_RUN.matcher(text); run.find(); ) {
+        for (MatchResult run : lostRuns) {
             if ((run.end() - run.start()) % markCount == 0) {
                 positions.addAll(
                         Alternatives.of(text.substring(copiedEnd, run.start())).positions());

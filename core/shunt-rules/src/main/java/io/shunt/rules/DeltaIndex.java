@@ -7,6 +7,7 @@ import io.shunt.api.Verdict;
 import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.RuleForm;
@@ -302,7 +303,7 @@ public final class DeltaIndex {
             ScorerDemand demand, ScanFields scan, ScorerSet onDemandScorers, long fromVersion, long toVersion) {
         ScorerDemand newDemand = demand;
         for (RuleIndex index : indexes) {
-            for (RuleIndex.ScoreTest test : index.findScoreTests(scan, onDemandScorers)) {
+            for (RuleIndex.ScoreTest test : index.findScoreTests(scan, onDemandScorers, StepCounter.UNLIMITED)) {
                 Form form = forms.get(Integer.parseInt(test.ruleId()));
                 int change = (form.isIn(toVersion) ? 1 : 0) - (form.isIn(fromVersion) ? 1 : 0);
                 newDemand = newDemand.addRules(test.scorerIndex(), change);

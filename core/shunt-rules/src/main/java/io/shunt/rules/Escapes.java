@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.StepCounter;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -40,12 +41,14 @@ final class Escapes {
             Pattern.compile("(?i)&#?[a-z\\d]{0,8}|[%=\\\\][ux]?\\p{XDigit}{0,3}|_x\\p{XDigit}{0,4}");
 
     private static final int MAX_CUT_ESCAPE_LENGTH = 10;
+    private static final int STEPS_PER_CHARACTER = 10;
 
     private Escapes() {}
 
-    static String unescape(String text) {
+    static String unescape(String text, StepCounter steps) {
         String result = text;
         for (int depth = 0; depth < MAX_DEPTH && hasEscape(result); depth++) {
+            steps.addSteps(STEPS_PER_CHARACTER * result.length());
             String previous = result;
             result = ESCAPE.matcher(result).replaceAll(escape -> Matcher.quoteReplacement(decodeEscape(escape)));
             result = UNPAIRED_SURROGATE.matcher(result).replaceAll(".");

@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +16,9 @@ final class FieldText {
     /** A shorter field is searched faster than a result is looked up. */
     private static final int MIN_MEMOIZED_BYTE_COUNT = 128;
 
+    /** The work of building a reading, and of the search for the keys of its phrases. */
+    private static final int STEPS_PER_CHARACTER = 2;
+
     static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
 
     private static final NormalizedText[] NO_READINGS = {};
@@ -29,6 +33,7 @@ final class FieldText {
     final IntList phraseKeys = new IntList();
 
     private MatchingVersion version = MatchingVersion.LATEST;
+    private StepCounter steps = StepCounter.UNLIMITED;
     private @Nullable Cache cache;
 
     private static final class Cache {
@@ -62,10 +67,15 @@ final class FieldText {
     }
 
     /** Must precede the first use with another scan. */
-    void reset(MatchingVersion newVersion) {
+    void reset(MatchingVersion newVersion, StepCounter newSteps) {
         version = newVersion;
+        steps = newSteps;
         phraseKeys.clear();
         cache = null;
+    }
+
+    StepCounter getSteps() {
+        return steps;
     }
 
     NormalizedText[] getReadings(ScanFields scan) {
@@ -110,17 +120,17 @@ final class FieldText {
         if (Decodings.isPlainAscii(text)) {
             return new Cache(addStrippedReadings(NormalizedText.createReadings(text)), NO_READINGS, text.length());
         }
-        Decodings.Guesses guesses = Decodings.guessTexts(text, version);
+        Decodings.Guesses guesses = Decodings.guessTexts(text, version, steps);
         boolean mayBeCut = kind == Terms.PARTY
                 && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
                 && version.isAtLeast(MatchingVersion.V4);
-        Decodings.Guesses cutGuesses = mayBeCut ? Decodings.guessCutTexts(text, guesses, version) : NO_GUESSES;
+        Decodings.Guesses cutGuesses = mayBeCut ? Decodings.guessCutTexts(text, guesses, version, steps) : NO_GUESSES;
         var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
         if (!guesses.latticePatterns().isEmpty()
                 || !cutGuesses.latticePatterns().isEmpty()) {
             List<Alternatives> patterns = new ArrayList<>(guesses.latticePatterns());
             patterns.addAll(cutGuesses.latticePatterns());
-            forms.lattice = new Lattice(patterns, kind, mayBeCut);
+            forms.lattice = new Lattice(patterns, kind, mayBeCut, steps);
         }
         return forms;
     }
@@ -129,13 +139,23 @@ final class FieldText {
         if (decodings.isEmpty()) {
             return NO_READINGS;
         }
-        NormalizedText[] readings = decodings.size() == 1
-                ? createReadings(decodings.iterator().next())
-                : decodings.stream()
-                        .map(FieldText::createReadings)
-                        .flatMap(Stream::of)
-                        .toArray(NormalizedText[]::new);
-        return addStrippedReadings(readings);
+        if (decodings.size() == 1) {
+            return readDecoding(decodings.iterator().next());
+        }
+        // Decodings often differ only in punctuation, and the marks that multiply readings often change nothing.
+        return decodings.stream()
+                .map(this::readDecoding)
+                .flatMap(Stream::of)
+                .distinct()
+                .toArray(NormalizedText[]::new);
+    }
+
+    private NormalizedText[] readDecoding(String decoding) {
+        NormalizedText[] readings = addStrippedReadings(createReadings(decoding));
+        for (NormalizedText reading : readings) {
+            steps.addSteps(STEPS_PER_CHARACTER * (decoding.length() + reading.length()));
+        }
+        return readings;
     }
 
     private NormalizedText[] addStrippedReadings(NormalizedText[] readings) {
@@ -177,6 +197,7 @@ final class FieldText {
         int readingCount = scope == NameScope.TRUNCATED ? readings.length : getCache(scan).cutReadingsStart;
         for (int index = 0; index < readingCount; index++) {
             NormalizedText reading = readings[index];
+            steps.addSteps(1 + reading.length() / 4 + reading.countCommas() * (end - start));
             if (kind == Terms.PARTY
                     ? scope.matches(reading, phrases, start, end)
                     : reading.contains(phrases, start, end)) {

@@ -17,6 +17,16 @@ final class HangulForms {
 
     /** Returns {@code text} with a period before and after each form. */
     static String separateForms(String text) {
-        return FORM.matcher(text).replaceAll(".$0.");
+        for (int index = 0; index < text.length(); index++) {
+            if (isHangul(text.charAt(index))) {
+                return FORM.matcher(text).replaceAll(".$0.");
+            }
+        }
+        return text;
+    }
+
+    /** Accepts the conjoining jamo and the syllables. */
+    private static boolean isHangul(char character) {
+        return (character >= '\u1100' && character <= '\u11FF') || (character >= '\uAC00' && character <= '\uD7A3');
     }
 }

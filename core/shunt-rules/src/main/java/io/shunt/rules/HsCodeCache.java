@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.protocol.StepCounter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,17 @@ final class HsCodeCache {
 
     private HsCodeCache() {}
 
-    static List<String> findCodes(String field, MatchingVersion version) {
+    static List<String> findCodes(String field, MatchingVersion version, StepCounter steps) {
         int slot = field.hashCode() & (SLOT_COUNT - 1);
         Entry entry = ENTRIES.get(slot);
         if (entry == null || entry.version() != version || !entry.field().equals(field)) {
-            entry = new Entry(field, version, List.copyOf(HsCodes.findCodes(field, version)));
-            if (field.length() <= MAX_FIELD_LENGTH) {
+            // The count must not depend on what the cache holds.
+            boolean isCacheable = field.length() <= MAX_FIELD_LENGTH;
+            entry = new Entry(
+                    field,
+                    version,
+                    List.copyOf(HsCodes.findCodes(field, version, isCacheable ? StepCounter.UNLIMITED : steps)));
+            if (isCacheable) {
                 ENTRIES.set(slot, entry);
             }
         }

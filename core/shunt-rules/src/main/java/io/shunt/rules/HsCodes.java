@@ -6,6 +6,7 @@ import static io.shunt.rules.WrittenCodes.LIST_SEPARATOR;
 import static io.shunt.rules.WrittenCodes.PERIOD;
 import static io.shunt.rules.WrittenCodes.WHITESPACE;
 
+import io.shunt.protocol.StepCounter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -48,9 +49,10 @@ final class HsCodes {
     }
 
     /** Returns the first {@link Terms#MAX_HS_DIGITS} digits of each reading of each code. */
-    static Set<String> findCodes(String field, MatchingVersion version) {
+    static Set<String> findCodes(String field, MatchingVersion version, StepCounter steps) {
         Set<String> codes = new LinkedHashSet<>();
-        for (String decoding : Decodings.listDecodings(field, version)) {
+        for (String decoding : Decodings.listDecodings(field, version, steps)) {
+            steps.addSteps(WrittenCodes.STEPS_PER_CHARACTER * decoding.length());
             codes.addAll(findWrittenCodes(decoding));
             if (version.isAtLeast(MatchingVersion.V4)) {
                 HsCodeSequence.addCodes(WrittenCodes.simplifyField(decoding), codes);

@@ -32,9 +32,10 @@ final class KeyFilter {
     private final TrigramFilter partyTrigrams = new TrigramFilter();
     private final TrigramFilter keywordTrigrams = new TrigramFilter();
 
+    private final FuzzyFilter fuzzyPhrases = new FuzzyFilter();
     private int spareEntryCount;
     private int maxPhraseLength;
-    private int maxFuzzyLength;
+
     private boolean hasLongName;
 
     /** A bit for each field that a {@code missing} condition names. */
@@ -75,7 +76,7 @@ final class KeyFilter {
     }
 
     long getHeapBytes() {
-        return (long) Long.BYTES * words.length + 2 * TrigramFilter.TABLE_BYTES;
+        return (long) Long.BYTES * words.length + 2 * TrigramFilter.TABLE_BYTES + FuzzyFilter.TABLE_BYTES;
     }
 
     void addTerm(int key) {
@@ -107,7 +108,8 @@ final class KeyFilter {
             if (scope == NameScope.TRUNCATED) {
                 hasLongName = true;
             } else {
-                maxFuzzyLength = Math.max(maxFuzzyLength, NormalizedText.countLetters(phrases, start, end));
+                fuzzyPhrases.addPhrase(phrases, start, end);
+                FuzzySearch.forEachBlockKey(phrases, start, end, this::addPrefix);
             }
             return;
         }
@@ -133,7 +135,11 @@ final class KeyFilter {
 
     /** Returns the most letters of a phrase that {@link FuzzySearch} finds, or 0 if there is none. */
     int getMaxFuzzyLength() {
-        return maxFuzzyLength;
+        return fuzzyPhrases.getMaxLength();
+    }
+
+    FuzzyFilter getFuzzyPhrases() {
+        return fuzzyPhrases;
     }
 
     /** Adds {@code key} to {@code keys} if a phrase may have it. */

@@ -1,141 +1,143 @@
 package io.shunt.rules;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
-import java.util.ArrayList;
+import static io.shunt.rules.LatticeGraph.ANY_LETTER;
+import static io.shunt.rules.LatticeGraph.GAP;
+
+import io.shunt.protocol.StepCounter;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches all combinations of some {@link Alternatives} without listing them, as "Lattices" in
- * docs/matching-specification.md defines. It is an automaton whose edges are folded letters and gaps. Its deterministic
- * states are built on demand, so phrases with a common prefix share their work. Not thread-safe.
+ * docs/matching-specification.md defines. It builds the deterministic states of a {@link LatticeGraph} on demand, so phrases
+ * with a common prefix share their work. Not thread-safe.
  */
 final class Lattice {
-    /** Bounds the memory for one field. Further states are computed again at each use. */
-    private static final int MAX_CACHED_STATE_COUNT = 4_096;
+    /** Bounds the memory for one field. Past it, the states are discarded, and built again on demand. */
+    private static final int MAX_CACHED_BYTES = 8 << 20;
 
-    /** A label can cut a misdecoded letter, whose rest then takes up to this many positions. */
-    private static final int MAX_CUT_POSITION_COUNT = 2;
-
-    // The labels that are no letter. A path crosses an edge with one of the first two without consuming a letter.
-    private static final char EMPTY = 0;
-    private static final char GAP = NormalizedText.SOFT_GAP;
-    private static final char ANY_LETTER = '?';
+    private static final int STATE_OVERHEAD_BYTES = 256;
+    private static final int STEPS_PER_STATE = 16;
+    private static final int STEPS_PER_PHRASE = 8;
+    private static final int STEPS_PER_REPORT = 1_024;
 
     /** Leads to the union of a state and {@link #start}. */
     private static final char RESTART = '@';
 
-    private record Edge(char label, int target) {}
+    /** A state finds the successors of these labels in an array. */
+    private static final String COMMON_LABELS = "abcdefghijklmnopqrstuvwxyz" + GAP + ANY_LETTER + RESTART;
 
-    private static final class State {
-        final BitSet nodes;
-        final Map<Character, State> successors = new HashMap<>();
+    static final class State {
+        final long[] nodes;
+        final @Nullable State[] commonSuccessors = new State[COMMON_LABELS.length()];
 
-        State(BitSet nodes) {
+        @Nullable
+        Map<Character, State> otherSuccessors;
+
+        State(long[] nodes) {
             this.nodes = nodes;
+        }
+
+        void clearSuccessors() {
+            Arrays.fill(commonSuccessors, null);
+            otherSuccessors = null;
+        }
+
+        boolean isDead() {
+            return nodes.length == 0;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof State state && Arrays.equals(nodes, state.nodes);
+        }
+
+        @Override
+        public int hashCode() {
+            long hash = 0;
+            for (long word : nodes) {
+                hash = Long.rotateLeft((hash + word) * 0x9E3779B97F4A7C15L, 29);
+            }
+            return Terms.mix(hash);
         }
     }
 
-    /** Each edge leads to a node with a higher index. */
-    private final List<List<Edge>> edgesByNode = new ArrayList<>();
+    /** The phrases of each store that match, by their index. */
+    final Map<RuleStore, BitSet> matchesByStore = new HashMap<>();
 
-    private final BitSet cutNodes = new BitSet();
-    private final Map<BitSet, State> statesByNodes = new HashMap<>();
+    private final LatticeGraph graph;
+    private final StepCounter steps;
+    private final boolean isUnordered;
+    private final Map<State, State> statesByNodes = new HashMap<>();
 
     /** The nodes at which a token can start. */
     private final State start;
 
-    private final boolean isName;
-    private boolean hasComma;
+    /** For each ASCII label, its index in {@link State#commonSuccessors} or -1. Equivalent labels share one. */
+    private final int[] slotByLabel = new int[0x80];
+
+    private int cachedBytes;
+    private int unreportedStepCount;
 
     /** {@code kind} is that of the phrases. If {@code mayBeCut}, the patterns can match a {@link NameScope#TRUNCATED} phrase. */
-    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut) {
-        isName = kind == Terms.PARTY;
-        patterns.forEach(pattern -> addPattern(pattern.positions(), mayBeCut));
-        var allNodes = new BitSet();
-        allNodes.set(0, edgesByNode.size());
-        start = getSuccessor(new State(allNodes), GAP);
+    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut, StepCounter steps) {
+        this.steps = steps;
+        graph = new LatticeGraph(patterns, mayBeCut, steps);
+        isUnordered = kind == Terms.PARTY && graph.hasComma();
+        start = new State(graph.followEdges(graph.listAllNodes(), GAP));
+        Arrays.fill(slotByLabel, -1);
+        for (int index = 0; index < COMMON_LABELS.length(); index++) {
+            char label = COMMON_LABELS.charAt(index);
+            int slot = label == RESTART ? index : 0;
+            while (slot < index && !graph.areEquivalent(label, COMMON_LABELS.charAt(slot))) {
+                slot++;
+            }
+            slotByLabel[label] = slot;
+        }
     }
 
-    private void addPattern(List<List<String>> positions, boolean mayBeCut) {
-        edgesByNode.add(new ArrayList<>());
-        addPosition(Set.of(String.valueOf(GAP)));
-        for (int index = 0; index < positions.size(); index++) {
-            cutNodes.set(edgesByNode.size() - 1, mayBeCut && index >= positions.size() - MAX_CUT_POSITION_COUNT);
-            addPosition(foldChoices(positions.get(index)));
-        }
-        cutNodes.set(edgesByNode.size() - 1, mayBeCut);
-        addPosition(Set.of(String.valueOf(GAP)));
+    State getStart() {
+        return start;
     }
 
-    /** Returns each folding that a choice has in some reading and between some neighbors. */
-    private static Set<String> foldChoices(List<String> choices) {
-        Set<String> foldings = new HashSet<>();
-        for (String choice : choices) {
-            int codePoint = choice.codePointAt(0);
-            CharacterFolding.Folded folded = CharacterFolding.fold(codePoint);
-            for (String folding : List.of(folded.plain(), folded.visual())) {
-                String letters = folding.repeat(choice.codePointCount(0, choice.length()));
-                foldings.add(CharacterFolding.isCaseless(codePoint) ? GAP + letters + GAP : letters);
-            }
-            if (FieldText.SUPERSCRIPT_DIGITS.contains(choice)) {
-                foldings.add(String.valueOf(GAP));
-            } else if (UCharacter.hasBinaryProperty(codePoint, UProperty.DASH)) {
-                foldings.add(CharacterFolding.fold('ー').visual());
-            }
+    /** Passes the steps so far to the counter, and limits the cached states. */
+    void reportSteps() {
+        if (unreportedStepCount < STEPS_PER_REPORT) {
+            return;
         }
-        return foldings;
-    }
-
-    /** Adds a path for each folding, from the last node to a new last node. */
-    private void addPosition(Set<String> foldings) {
-        int source = edgesByNode.size() - 1;
-        int target = source + 1;
-        for (String folding : foldings) {
-            target += Math.max(0, folding.length() - 1);
+        steps.addSteps(unreportedStepCount);
+        unreportedStepCount = 0;
+        if (cachedBytes > MAX_CACHED_BYTES) {
+            statesByNodes.keySet().forEach(State::clearSuccessors);
+            statesByNodes.clear();
+            start.clearSuccessors();
+            cachedBytes = 0;
         }
-        for (String folding : foldings) {
-            hasComma |= folding.indexOf(',') >= 0;
-            if (folding.isEmpty()) {
-                edgesByNode.get(source).add(new Edge(EMPTY, target));
-            }
-            for (int index = 0, node = source; index < folding.length(); index++) {
-                boolean isLast = index == folding.length() - 1;
-                char label = NormalizedText.isGap(folding.charAt(index)) ? GAP : folding.charAt(index);
-                edgesByNode.get(node).add(new Edge(label, isLast ? target : edgesByNode.size()));
-                if (!isLast) {
-                    node = edgesByNode.size();
-                    edgesByNode.add(new ArrayList<>(1));
-                }
-            }
-        }
-        edgesByNode.add(new ArrayList<>(1));
     }
 
     /** Returns whether the marked phrase in a range of {@code phrases} may match a combination. */
     boolean matches(CharSequence phrases, int markerStart, int end) {
-        boolean mayRestart = isName && hasComma;
+        unreportedStepCount += STEPS_PER_PHRASE;
+        reportSteps();
         return switch (NameScope.of(phrases.charAt(markerStart))) {
-            case TOKENS -> hasRest(start, phrases, markerStart, end, mayRestart);
-            case WHOLE_NAME -> hasRest(start, phrases, markerStart + 1, end, mayRestart);
+            case TOKENS -> hasRest(start, phrases, markerStart, end, isUnordered);
+            case WHOLE_NAME -> hasRest(start, phrases, markerStart + 1, end, isUnordered);
             case SPLIT -> hasRest(start, phrases, markerStart + 1, end, /* mayRestart= */ true);
             case TRUNCATED -> hasTruncated(phrases, markerStart + 1, end);
-            // The copies of such a phrase differ only in the index of their key.
             case EDITED ->
-                phrases.charAt(markerStart + 1) == 0
-                        && hasEdited(phrases.subSequence(markerStart + 2, end).toString(), mayRestart);
+                !NameScope.isCopy(phrases, markerStart)
+                        && hasEdited(phrases.subSequence(markerStart + 2, end).toString());
         };
     }
 
     /** Returns whether a range of {@code phrases} leads from {@code firstState} to the end of a token. */
     private boolean hasRest(State firstState, CharSequence phrases, int restStart, int end, boolean mayRestart) {
         State state = firstState;
-        for (int index = restStart; index < end && !state.nodes.isEmpty(); index++) {
+        for (int index = restStart; index < end && !state.isDead(); index++) {
             state = consumeCharacter(state, phrases.charAt(index), mayRestart);
         }
         return isTokenEnd(state);
@@ -143,51 +145,51 @@ final class Lattice {
 
     private boolean hasTruncated(CharSequence phrases, int phraseStart, int end) {
         State state = start;
-        for (int index = phraseStart, letterCount = 0; index < end && !state.nodes.isEmpty(); index++) {
+        for (int index = phraseStart, letterCount = 0; index < end && !state.isDead(); index++) {
             state = consumeCharacter(state, phrases.charAt(index), /* mayRestart= */ false);
             letterCount += NormalizedText.isGap(phrases.charAt(index)) ? 0 : 1;
-            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT && state.nodes.intersects(cutNodes)) {
+            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT && graph.hasCutNode(state.nodes)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean hasEdited(String phrase, boolean mayRestart) {
+    private boolean hasEdited(String phrase) {
         State state = start;
         int wordEnd = -1;
         boolean isEditable = false;
-        for (int index = 0; !state.nodes.isEmpty(); index++) {
+        for (int index = 0; !state.isDead(); index++) {
             if (index > wordEnd) {
                 wordEnd = NameEdits.findWordEnd(phrase, index);
                 isEditable = NameEdits.isEditable(phrase, index, wordEnd);
             }
-            if (isEditable && hasEditAt(state, phrase, index, wordEnd, mayRestart)) {
+            if (isEditable && hasEditAt(state, phrase, index, wordEnd)) {
                 return true;
             }
             if (index == phrase.length()) {
                 break;
             }
-            state = consumeCharacter(state, phrase.charAt(index), mayRestart);
+            state = consumeCharacter(state, phrase.charAt(index), isUnordered);
         }
         return false;
     }
 
     /** Tries an insertion, a replacement, a deletion and a transposition. */
-    private boolean hasEditAt(State state, String phrase, int index, int wordEnd, boolean mayRestart) {
+    private boolean hasEditAt(State state, String phrase, int index, int wordEnd) {
         int end = phrase.length();
         State afterAnyLetter = getSuccessor(state, ANY_LETTER);
-        return hasRest(afterAnyLetter, phrase, index, end, mayRestart)
+        return hasRest(afterAnyLetter, phrase, index, end, isUnordered)
                 || (index < wordEnd
-                        && (hasRest(afterAnyLetter, phrase, index + 1, end, mayRestart)
-                                || hasRest(state, phrase, index + 1, end, mayRestart)))
+                        && (hasRest(afterAnyLetter, phrase, index + 1, end, isUnordered)
+                                || hasRest(state, phrase, index + 1, end, isUnordered)))
                 || (index + 1 < wordEnd
                         && hasRest(
                                 getSuccessor(getSuccessor(state, phrase.charAt(index + 1)), phrase.charAt(index)),
                                 phrase,
                                 index + 2,
                                 end,
-                                mayRestart));
+                                isUnordered));
     }
 
     private State consumeCharacter(State state, char character, boolean mayRestart) {
@@ -199,48 +201,36 @@ final class Lattice {
     }
 
     private boolean isTokenEnd(State state) {
-        return !state.nodes.isEmpty() && !getSuccessor(state, GAP).nodes.isEmpty();
+        return !state.isDead() && !getSuccessor(state, GAP).isDead();
     }
 
-    private State getSuccessor(State state, char label) {
-        State successor = state.successors.get(label);
-        if (successor != null) {
-            return successor;
+    State getSuccessor(State state, char label) {
+        unreportedStepCount++;
+        int slot = label < slotByLabel.length ? slotByLabel[label] : -1;
+        if (slot < 0) {
+            if (state.otherSuccessors == null) {
+                state.otherSuccessors = new HashMap<>();
+            }
+            return state.otherSuccessors.computeIfAbsent(label, _ -> computeSuccessor(state, label));
         }
-        BitSet nodes = label == RESTART ? addStartNodes(state.nodes) : followEdges(state.nodes, label);
-        successor = statesByNodes.size() < MAX_CACHED_STATE_COUNT
-                ? statesByNodes.computeIfAbsent(nodes, State::new)
-                : statesByNodes.get(nodes);
+        State successor = state.commonSuccessors[slot];
         if (successor == null) {
-            return new State(nodes);
+            successor = computeSuccessor(state, label);
+            state.commonSuccessors[slot] = successor;
         }
-        state.successors.put(label, successor);
         return successor;
     }
 
-    private BitSet addStartNodes(BitSet nodes) {
-        var union = (BitSet) nodes.clone();
-        union.or(start.nodes);
-        return union;
-    }
-
-    /** Returns the nodes after one edge with {@code label}, and any number of edges without a letter. */
-    private BitSet followEdges(BitSet sources, char label) {
-        var targets = new BitSet();
-        for (int node = sources.nextSetBit(0); node >= 0; node = sources.nextSetBit(node + 1)) {
-            for (Edge edge : edgesByNode.get(node)) {
-                if (edge.label() == label || (label == ANY_LETTER && !NormalizedText.isGap(edge.label()))) {
-                    targets.set(edge.target());
-                }
-            }
+    private State computeSuccessor(State state, char label) {
+        if (state.isDead()) {
+            return state;
         }
-        for (int node = targets.nextSetBit(0); node >= 0; node = targets.nextSetBit(node + 1)) {
-            for (Edge edge : edgesByNode.get(node)) {
-                if (NormalizedText.isGap(edge.label())) {
-                    targets.set(edge.target());
-                }
-            }
-        }
-        return targets;
+        long[] nodes =
+                label == RESTART ? graph.uniteNodes(state.nodes, start.nodes) : graph.followEdges(state.nodes, label);
+        unreportedStepCount += STEPS_PER_STATE + (state.nodes.length + nodes.length) / 2;
+        return statesByNodes.computeIfAbsent(new State(nodes), newState -> {
+            cachedBytes += STATE_OVERHEAD_BYTES + Long.BYTES * nodes.length;
+            return newState;
+        });
     }
 }

@@ -49,6 +49,16 @@ enum NameScope {
         return this != TOKENS && this != WHOLE_NAME;
     }
 
+    /** Returns whether a marked phrase differs from another of its rule only in the index of its key. */
+    static boolean isCopy(CharSequence phrases, int markerStart) {
+        return of(phrases.charAt(markerStart)) == EDITED && phrases.charAt(markerStart + 1) != 0;
+    }
+
+    /** Returns the fewest letters of a token that may have an edit. */
+    int getMinEditedLength() {
+        return this == EDITED ? NameEdits.MIN_WORD_LENGTH : Integer.MAX_VALUE;
+    }
+
     int computeKey(CharSequence phrases, int markerStart, int end) {
         return this == TRUNCATED
                 ? PhraseHash.computeTruncatedKey(phrases, markerStart, end)

@@ -4,6 +4,7 @@ import io.shunt.rules.CharacterFolding.Folded;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,10 @@ final class NormalizedText {
     int findComma(int start) {
         int index = commaIndexes == null ? -1 : commaIndexes.nextSetBit(start);
         return index < 0 ? length : index;
+    }
+
+    int countCommas() {
+        return commaIndexes == null ? 0 : commaIndexes.cardinality();
     }
 
     /** Returns the length of the text before the first {@code &} or token {@code and}. */
@@ -329,6 +334,19 @@ final class NormalizedText {
 
     String getPhrase(int start, int end) {
         return new String(characters, start, end - start);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof NormalizedText text
+                && Arrays.equals(characters, 0, length, text.characters, 0, text.length)
+                && Objects.equals(commaIndexes, text.commaIndexes)
+                && ampersandIndex == text.ampersandIndex;
+    }
+
+    @Override
+    public int hashCode() {
+        return toString().hashCode();
     }
 
     @Override

@@ -69,7 +69,7 @@ final class PhraseSearch {
             int start = Long.numberOfTrailingZeros(mask);
             do {
                 FieldText field = fields[((firstFieldEnd - 1 - start) >>> 31) + ((secondFieldEnd - 1 - start) >>> 31)];
-                probeRuns(field.kind, start, filter, field.phraseKeys);
+                field.getSteps().addSteps(probeRuns(field.kind, start, filter, field.phraseKeys));
                 start += Long.SIZE;
             } while (start < tokenCount);
         }
@@ -83,7 +83,7 @@ final class PhraseSearch {
         if ((mayBeTruncated || filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end))
                 && !addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
                 && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
-            addReadings(field.kind, field.getReadings(scan), filter, field.phraseKeys);
+            addReadings(scan, field, filter);
         }
         return tokenCount;
     }
@@ -112,25 +112,27 @@ final class PhraseSearch {
         return addAsciiText(kind, latinText, 1, asciiEnd, filter, keys);
     }
 
-    private void addReadings(int kind, NormalizedText[] readings, KeyFilter filter, IntList keys) {
-        for (NormalizedText reading : readings) {
+    private void addReadings(ScanFields scan, FieldText field, KeyFilter filter) {
+        for (NormalizedText reading : field.getReadings(scan)) {
+            field.getSteps().addSteps(reading.length());
             byte[] symbols = toSymbols(reading);
-            addAsciiText(kind, symbols, 1, symbols.length - ScanFields.PADDING_BYTES, filter, keys);
-            if (kind == Terms.PARTY) {
-                probeInvertedNames(reading, filter, keys);
+            addAsciiText(field.kind, symbols, 1, symbols.length - ScanFields.PADDING_BYTES, filter, field.phraseKeys);
+            if (field.kind == Terms.PARTY) {
+                probeInvertedNames(reading, filter, field);
             }
         }
     }
 
     /** Probes each prefix of a phrase that follows a comma, continued by the tokens that precede that comma. */
-    private static void probeInvertedNames(NormalizedText text, KeyFilter filter, IntList keys) {
+    private static void probeInvertedNames(NormalizedText text, KeyFilter filter, FieldText field) {
         for (int start = 0, comma; (comma = text.findComma(start)) < text.length(); start = comma + 1) {
             var givenName = new PhraseHash();
             int end = text.findComma(comma + 1);
             for (int index = comma + 1; index < end && givenName.getLength() < filter.getMaxPhraseLength(); index++) {
                 givenName.append(text.charAt(index));
                 if (text.isTokenEnd(index + 1) && filter.hasPrefix(givenName.getKey(Terms.PARTY))) {
-                    probeFamilyNames(givenName, text, start, comma, filter, keys);
+                    field.getSteps().addSteps(Math.min(comma - start, filter.getMaxPhraseLength()));
+                    probeFamilyNames(givenName, text, start, comma, filter, field.phraseKeys);
                 }
             }
         }
@@ -262,24 +264,26 @@ final class PhraseSearch {
         return BYTE_MASKS[(byteCount + 8) & (BYTE_MASKS.length - 1)];
     }
 
-    /** Probes the longer runs from a token, which continue across a soft gap or after a prefix of a phrase. */
-    private void probeRuns(int kind, int start, KeyFilter filter, IntList keys) {
+    /** Probes the longer runs from a token, which continue across a soft gap or after a prefix of a phrase. Returns the number of their tokens. */
+    private int probeRuns(int kind, int start, KeyFilter filter, IntList keys) {
         long hash = tokens[2 * start];
         int length = (int) tokens[2 * start + 1] & LENGTH_MASK;
         int isPrefix = 1;
-        for (int next = start + 1; length < filter.getMaxPhraseLength(); next++) {
+        int next = start + 1;
+        for (; length < filter.getMaxPhraseLength(); next++) {
             int descriptor = (int) tokens[2 * next + 1];
             if ((((descriptor >> FOLLOWS_TOKEN_BIT) & isPrefix) | (descriptor >> FOLLOWS_SOFT_GAP_BIT)) == 0) {
-                return;
+                break;
             }
             if (PhraseHash.completesBlock(length, descriptor & LENGTH_MASK)
                     && !filter.hasPrefix(PhraseHash.computeBlockKey(kind, hash, length, tokens[2 * next]))) {
-                return;
+                break;
             }
             hash = PhraseHash.concatenate(hash, length, tokens[2 * next]);
             length += descriptor & LENGTH_MASK;
             isPrefix = probe(PhraseHash.computeKey(kind, hash, length), filter, keys);
         }
+        return next - start;
     }
 
     /** Adds {@code key} to {@code keys} if it may be a phrase. Returns 1 if it may be a prefix of one, and otherwise 0. */

@@ -1,6 +1,7 @@
 package io.shunt.rules;
 
 import io.shunt.api.NameMatch;
+import io.shunt.protocol.StepCounter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -71,7 +72,7 @@ final class Phrases {
             }
             itemStart = phrases.size();
             furtherPhrases.clear();
-            for (String decoding : Decodings.listDecodings(item, version)) {
+            for (String decoding : Decodings.listDecodings(item, version, StepCounter.UNLIMITED)) {
                 addPart(field, decoding);
                 for (String part : ItemParts.splitItem(field, decoding)) {
                     addPart(field, part);

@@ -9,6 +9,7 @@ import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,12 +175,13 @@ public final class RuleIndex implements RowMatcher {
 
     @Override
     public Match match(ScanFields scan, int[] scores) {
-        return Objects.requireNonNull(tryMatch(scan, scores, Integer.MAX_VALUE, _ -> {}));
+        return Objects.requireNonNull(tryMatch(scan, scores, Integer.MAX_VALUE, _ -> {}, StepCounter.UNLIMITED));
     }
 
     @Override
-    public @Nullable Match tryMatch(ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges) {
-        ScanFeatures features = loadFeatures(scan, scores);
+    public @Nullable Match tryMatch(
+            ScanFields scan, int[] scores, int maxMatchCount, Consumer<ScoreRanges> onRanges, StepCounter steps) {
+        ScanFeatures features = loadFeatures(scan, scores, steps);
         Match baseMatch = addMatches(base, deletedBaseOrdinals, features, Match.CLEAR, maxMatchCount);
         Match match = baseMatch == null ? null : addMatches(delta, NO_ORDINALS, features, baseMatch, maxMatchCount);
         onRanges.accept(features.scoreRanges);
@@ -198,9 +200,9 @@ public final class RuleIndex implements RowMatcher {
     }
 
     @Override
-    public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers) {
+    public ScorerDemand findDemand(ScanFields scan, ScorerSet onDemandScorers, StepCounter steps) {
         ScorerDemand demand = ScorerDemand.NONE;
-        for (ScoreTest test : findScoreTests(scan, onDemandScorers)) {
+        for (ScoreTest test : findScoreTests(scan, onDemandScorers, steps)) {
             demand = demand.addRules(test.scorerIndex(), 1);
         }
         return demand;
@@ -209,13 +211,13 @@ public final class RuleIndex implements RowMatcher {
     /** An enforcing rule that matches a scan if one score is high enough. */
     record ScoreTest(String ruleId, int scorerIndex) {}
 
-    List<ScoreTest> findScoreTests(ScanFields scan, ScorerSet scorers) {
+    List<ScoreTest> findScoreTests(ScanFields scan, ScorerSet scorers, StepCounter steps) {
         if (scorers.isEmpty()) {
             return List.of();
         }
         int[] maxScores = new int[scorerNames.size()];
         Arrays.setAll(maxScores, index -> scorers.contains(index) ? Integer.MAX_VALUE : Integer.MIN_VALUE);
-        ScanFeatures features = loadFeatures(scan, maxScores);
+        ScanFeatures features = loadFeatures(scan, maxScores, steps);
         List<ScoreTest> tests = new ArrayList<>(0);
         addScoreTests(base, deletedBaseOrdinals, features, scorers, tests);
         addScoreTests(delta, NO_ORDINALS, features, scorers, tests);
@@ -240,7 +242,7 @@ public final class RuleIndex implements RowMatcher {
 
     /** Returns whether an enforcing rule of the base segment matches, deleted or not. It stops at the first. */
     boolean hasBaseMatch(ScanFields scan, int[] scores) {
-        ScanFeatures features = loadFeatures(scan, scores);
+        ScanFeatures features = loadFeatures(scan, scores, StepCounter.UNLIMITED);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
             if (!base.rules.isShadow(ordinals.get(index)) && base.rules.matches(ordinals.get(index), features)) {
@@ -256,7 +258,7 @@ public final class RuleIndex implements RowMatcher {
 
     /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. Returns the scores for which those are the same. */
     ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
-        ScanFeatures features = loadFeatures(scan, scores);
+        ScanFeatures features = loadFeatures(scan, scores, StepCounter.UNLIMITED);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
             if (base.rules.matches(ordinals.get(index), features)) {
@@ -268,11 +270,12 @@ public final class RuleIndex implements RowMatcher {
 
     /** Returns how many rules of the base segment {@link #match} evaluates. */
     int countBaseCandidates(ScanFields scan, int[] scores) {
-        return base.findCandidates(loadFeatures(scan, scores)).size();
+        return base.findCandidates(loadFeatures(scan, scores, StepCounter.UNLIMITED))
+                .size();
     }
 
-    private ScanFeatures loadFeatures(ScanFields scan, int[] scores) {
-        ScanFeatures features = ScanFeatures.load(scan, scores, filter, version);
+    private ScanFeatures loadFeatures(ScanFields scan, int[] scores, StepCounter steps) {
+        ScanFeatures features = ScanFeatures.load(scan, scores, filter, version, steps);
         features.prepareSearch(filter, dimensionCount);
         return features;
     }

@@ -10,6 +10,7 @@ import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
 
 import io.shunt.api.CountryCodes;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.codec.ValueDictionary;
@@ -244,7 +245,11 @@ final class RuleMasks {
                 ? computePhraseMask(
                         kind,
                         ScanFeatures.loadTexts(
-                                parser.createSingleField(field, bytes, start, end), NO_SCORES, filter, version))
+                                parser.createSingleField(field, bytes, start, end),
+                                NO_SCORES,
+                                filter,
+                                version,
+                                StepCounter.UNLIMITED))
                 : lookUpMask(field, bytes, start, end);
     }
 

@@ -2,10 +2,14 @@ package io.shunt.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shunt.protocol.StepCounter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,7 @@ final class RuleStore {
     private static final int IS_SHADOW = HAS_BOUNDS << 1;
 
     private static final int MAX_PAIRED_KEY_COUNT = 16;
+    private static final int STEPS_PER_INDEXED_PHRASE = 10;
 
     // The bytes that a rule's parts take in a store and its index, for getCompiledBytes.
     private static final int RULE_BYTES = Integer.BYTES * (RECORD_SIZE + 4);
@@ -51,6 +56,9 @@ final class RuleStore {
 
     /** The index key of each list item of a rule, in the order of its phrases and terms. */
     private final IntList keys;
+
+    private final AtomicReferenceArray<@Nullable LatticeIndex> latticeIndexByKind =
+            new AtomicReferenceArray<>(Terms.KEYWORD + 1);
 
     private int size;
 
@@ -343,6 +351,7 @@ final class RuleStore {
     private boolean containsAny(int ordinal, int firstPhrase, int endPhrase, ScanFeatures scan, FieldText field) {
         int start = getKeyStart(ordinal) + firstPhrase;
         int end = getKeyStart(ordinal) + endPhrase;
+        scan.steps.addSteps(field.phraseKeys.size());
         int stringShift = getField(ordinal, FIRST_STRING) + 1 - getKeyStart(ordinal);
         for (int fieldKeyIndex = 0; fieldKeyIndex < field.phraseKeys.size(); fieldKeyIndex++) {
             int key = field.phraseKeys.get(fieldKeyIndex);
@@ -354,29 +363,70 @@ final class RuleStore {
             }
         }
         Lattice lattice = field.findLattice();
-        return lattice != null && matchesLattice(ordinal, firstPhrase, endPhrase, lattice);
+        if (lattice == null) {
+            return false;
+        }
+        int match = findLatticeMatches(lattice, field).nextSetBit(start + stringShift);
+        return match >= 0 && match < end + stringShift;
     }
 
-    /** Adds each rule with a phrase of {@code kind} that matches {@code lattice}. A lattice has no keys to look up. */
-    void collectLatticeMatches(Lattice lattice, int kind, IntList ordinals) {
-        for (int ordinal = 0; ordinal < size; ordinal++) {
-            int partyCount = getField(ordinal, PARTY_COUNT);
-            if (kind == Terms.PARTY
-                    ? matchesLattice(ordinal, 0, partyCount, lattice)
-                    : matchesLattice(ordinal, partyCount, getField(ordinal, PHRASE_COUNT), lattice)) {
-                ordinals.add(ordinal);
-            }
+    /** Adds each rule with a phrase that matches the lattice of {@code field}, which has no keys to look up. */
+    void collectLatticeMatches(Lattice lattice, FieldText field, IntList ordinals) {
+        BitSet strings = findLatticeMatches(lattice, field);
+        int ordinal = 0;
+        for (int string = strings.nextSetBit(0);
+                string >= 0;
+                string = strings.nextSetBit(getField(ordinal + 1, FIRST_STRING))) {
+            ordinal = findOrdinalOfString(ordinal, string);
+            ordinals.add(ordinal);
         }
     }
 
-    private boolean matchesLattice(int ordinal, int firstPhrase, int endPhrase, Lattice lattice) {
-        int firstString = getField(ordinal, FIRST_STRING) + 1;
-        for (int string = firstString + firstPhrase; string < firstString + endPhrase; string++) {
-            if (lattice.matches(text, stringOffsets.get(string), stringOffsets.get(string + 1))) {
-                return true;
+    private int findOrdinalOfString(int minOrdinal, int string) {
+        int low = minOrdinal;
+        for (int high = size - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (getField(middle, FIRST_STRING) <= string) {
+                low = middle;
+            } else {
+                high = middle - 1;
             }
         }
-        return false;
+        return low;
+    }
+
+    /** Returns the indexes of the strings that are phrases of the field's kind and match its lattice. */
+    private BitSet findLatticeMatches(Lattice lattice, FieldText field) {
+        return lattice.matchesByStore.computeIfAbsent(this, _ -> {
+            BitSet strings = getLatticeIndex(field.kind, field.getSteps()).findCandidates(lattice);
+            for (int string = strings.nextSetBit(0); string >= 0; string = strings.nextSetBit(string + 1)) {
+                strings.set(string, lattice.matches(text, stringOffsets.get(string), stringOffsets.get(string + 1)));
+            }
+            return strings;
+        });
+    }
+
+    /** Most stores never meet a lattice, so its first search builds the index. A race only repeats that. */
+    private LatticeIndex getLatticeIndex(int kind, StepCounter steps) {
+        LatticeIndex index = latticeIndexByKind.get(kind);
+        if (index == null) {
+            LongStream.Builder entries = LongStream.builder();
+            for (int ordinal = 0; ordinal < size; ordinal++) {
+                int firstString = getField(ordinal, FIRST_STRING) + 1;
+                int start = firstString + (kind == Terms.PARTY ? 0 : getField(ordinal, PARTY_COUNT));
+                int end = firstString + getField(ordinal, kind == Terms.PARTY ? PARTY_COUNT : PHRASE_COUNT);
+                steps.addSteps(1 + STEPS_PER_INDEXED_PHRASE * (end - start));
+                for (int string = start; string < end; string++) {
+                    if (!NameScope.isCopy(text, stringOffsets.get(string))) {
+                        entries.add(LatticeIndex.createEntry(
+                                string, text, stringOffsets.get(string), stringOffsets.get(string + 1)));
+                    }
+                }
+            }
+            index = new LatticeIndex(entries.build().toArray());
+            latticeIndexByKind.set(kind, index);
+        }
+        return index;
     }
 
     private String getString(int string) {

@@ -5,6 +5,7 @@ import static io.shunt.protocol.wire.ScanRecord.DESCRIPTION_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 
 import io.shunt.protocol.ScoreRanges;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 
 /**
@@ -33,6 +34,7 @@ final class ScanFeatures {
     final FieldText description = new FieldText(DESCRIPTION_FIELD_NUMBER, Terms.KEYWORD);
     final FieldText[] texts = {shipper, consignee, description};
     ScanFields fields;
+    StepCounter steps = StepCounter.UNLIMITED;
 
     private final PhraseSearch phrases = new PhraseSearch();
     private final FuzzySearch fuzzyNames = new FuzzySearch();
@@ -45,13 +47,20 @@ final class ScanFeatures {
 
     /** Returns the features of {@code scan} for the rules of {@code filter}. They are valid until this thread's next call. */
     static ScanFeatures load(ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version) {
-        ScanFeatures features = loadTexts(scan, scores, filter, version);
-        ScanTerms.extract(scan, filter.getMissingFieldMask(), version, features.terms);
+        return load(scan, scores, filter, version, StepCounter.UNLIMITED);
+    }
+
+    /** {@code steps} gets the work on {@code scan} until this thread's next call. */
+    static ScanFeatures load(
+            ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version, StepCounter steps) {
+        ScanFeatures features = loadTexts(scan, scores, filter, version, steps);
+        ScanTerms.extract(scan, filter.getMissingFieldMask(), version, features.terms, steps);
         return features;
     }
 
     /** Like {@link #load}, without {@link #terms}. */
-    static ScanFeatures loadTexts(ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version) {
+    static ScanFeatures loadTexts(
+            ScanFields scan, int[] scores, KeyFilter filter, MatchingVersion version, StepCounter steps) {
         ScanFeatures features = INSTANCES.get();
         if (features == null) {
             features = new ScanFeatures(scan, scores);
@@ -60,9 +69,10 @@ final class ScanFeatures {
         features.fields = scan;
         features.scores = scores;
         features.scoreRanges = ScoreRanges.UNBOUNDED;
-        features.shipper.reset(version);
-        features.consignee.reset(version);
-        features.description.reset(version);
+        features.steps = steps;
+        features.shipper.reset(version, steps);
+        features.consignee.reset(version, steps);
+        features.description.reset(version, steps);
         features.terms.truncate(0);
         features.keys.clear();
         if (filter.getMaxPhraseLength() > 0) {
@@ -108,9 +118,7 @@ final class ScanFeatures {
     }
 
     private void collectFuzzyKeys(FieldText name, KeyFilter filter) {
-        for (NormalizedText reading : name.getReadings(fields)) {
-            fuzzyNames.collectKeys(reading, filter, name.phraseKeys);
-        }
+        fuzzyNames.collectKeys(name.getReadings(fields), filter, name.phraseKeys, steps);
     }
 
     private void collectPhraseKeys(KeyFilter filter) {

@@ -3,6 +3,7 @@ package io.shunt.rules;
 import io.shunt.api.Conditions;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.ScanRecord;
@@ -72,8 +73,12 @@ public final class ScanFilter implements Predicate<ScanFields> {
 
     @Override
     public boolean test(ScanFields scan) {
+        return test(scan, StepCounter.UNLIMITED);
+    }
+
+    public boolean test(ScanFields scan, StepCounter steps) {
         return (parcels.isEmpty() || parcels.contains(scan.getText(ScanRecord.PARCEL_FIELD_NUMBER)))
-                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter, version));
+                && rules.matches(0, ScanFeatures.load(scan, NO_SCORES, filter, version, steps));
     }
 
     public long getHeapBytes() {

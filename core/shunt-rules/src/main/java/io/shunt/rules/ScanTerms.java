@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shunt.api.CountryCodes;
 import io.shunt.api.HsNomenclature;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.Map;
 import java.util.Set;
@@ -62,11 +63,12 @@ final class ScanTerms {
      *
      * @param missingFieldMask a bit for each of {@link Terms#OPTIONAL_FIELDS} whose absence a rule tests
      */
-    static void extract(ScanFields scan, int missingFieldMask, MatchingVersion version, LongList terms) {
+    static void extract(
+            ScanFields scan, int missingFieldMask, MatchingVersion version, LongList terms, StepCounter steps) {
         // Each call returns its field's bit if the field has no content.
         int absenceMask = ~scan.getPresenceMask()
-                | addUnNumbers(scan, version, terms)
-                | addHsPrefixes(scan, version, terms)
+                | addUnNumbers(scan, version, terms, steps)
+                | addHsPrefixes(scan, version, terms, steps)
                 | addCountries(Terms.ORIGIN, scan, ORIGIN_FIELD_NUMBER, terms)
                 | addCountries(Terms.DESTINATION, scan, DESTINATION_FIELD_NUMBER, terms);
         int testedTextMask = (missingFieldMask << SCANNER_FIELD_NUMBER) & TEXT_FIELD_MASK;
@@ -78,7 +80,7 @@ final class ScanTerms {
         }
     }
 
-    private static int addUnNumbers(ScanFields scan, MatchingVersion version, LongList terms) {
+    private static int addUnNumbers(ScanFields scan, MatchingVersion version, LongList terms, StepCounter steps) {
         if (!scan.has(UN_NUMBER_FIELD_NUMBER)
                 || tryAddUnNumber(
                         scan.getBytes(),
@@ -87,7 +89,7 @@ final class ScanTerms {
                         terms)) {
             return 0;
         }
-        Set<String> codes = UnNumbers.findCodes(scan.getText(UN_NUMBER_FIELD_NUMBER), version);
+        Set<String> codes = UnNumbers.findCodes(scan.getText(UN_NUMBER_FIELD_NUMBER), version, steps);
         codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
         return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
     }
@@ -108,11 +110,11 @@ final class ScanTerms {
         return value >= 0;
     }
 
-    private static int addHsPrefixes(ScanFields scan, MatchingVersion version, LongList terms) {
+    private static int addHsPrefixes(ScanFields scan, MatchingVersion version, LongList terms, StepCounter steps) {
         int previousSize = terms.size();
         if (!tryAddHsCode(
                 scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
-            for (String code : HsCodeCache.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version)) {
+            for (String code : HsCodeCache.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version, steps)) {
                 addEvenPrefixes(/* leadingZeroCount= */ 0, code.getBytes(US_ASCII), 0, code.length(), terms);
             }
         }

@@ -4,6 +4,8 @@ import java.util.BitSet;
 
 /** A static index over rules, by their conditions and by id. */
 final class Segment {
+    private static final int STEPS_PER_CANDIDATE = 4;
+
     final RuleStore rules;
     private final CandidateTree tree;
 
@@ -74,9 +76,10 @@ final class Segment {
         for (FieldText field : scan.texts) {
             Lattice lattice = field.findLattice();
             if (lattice != null) {
-                rules.collectLatticeMatches(lattice, field.kind, ordinals);
+                rules.collectLatticeMatches(lattice, field, ordinals);
             }
         }
+        scan.steps.addSteps(STEPS_PER_CANDIDATE * ordinals.size());
         ordinals.sortAndDeduplicate();
         return ordinals;
     }

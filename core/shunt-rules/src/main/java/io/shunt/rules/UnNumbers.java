@@ -2,6 +2,7 @@ package io.shunt.rules;
 
 import static io.shunt.rules.WrittenCodes.splitText;
 
+import io.shunt.protocol.StepCounter;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -34,9 +35,10 @@ final class UnNumbers {
     private UnNumbers() {}
 
     /** Returns the digits of each code. */
-    static Set<String> findCodes(String field, MatchingVersion version) {
+    static Set<String> findCodes(String field, MatchingVersion version, StepCounter steps) {
         Set<String> codes = new LinkedHashSet<>();
-        for (String decoding : Decodings.listDecodings(field, version)) {
+        for (String decoding : Decodings.listDecodings(field, version, steps)) {
+            steps.addSteps(WrittenCodes.STEPS_PER_CHARACTER * decoding.length());
             String text = version.isAtLeast(MatchingVersion.V4) ? removeDetails(decoding) : decoding;
             addCodes(WrittenCodes.simplifyField(text), codes);
             String dotted = SplitHsCodes.replaceInnerMarks(text);

@@ -8,6 +8,9 @@ final class WrittenCodes {
     /** The length of a UN number and of an HS heading. Fewer digits after a separator belong to the code before it. */
     static final int CODE_LENGTH = 4;
 
+    /** The work of finding the codes in one decoding. */
+    static final int STEPS_PER_CHARACTER = 32;
+
     // The separators in a simplified field.
     static final char LETTER = 'x';
     static final char LIST_SEPARATOR = ',';

@@ -2,6 +2,7 @@ package io.shunt.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.StepCounter;
 import org.junit.jupiter.api.Test;
 
 class HsCodeCacheTest {
@@ -11,8 +12,8 @@ class HsCodeCacheTest {
             for (int index = 0; index < 2 * HsCodeCache.SLOT_COUNT; index++) {
                 String field = "８5" + (100_000 + index) + " / 9306";
 
-                assertThat(HsCodeCache.findCodes(field, MatchingVersion.V4))
-                        .containsExactlyElementsOf(HsCodes.findCodes(field, MatchingVersion.V4));
+                assertThat(HsCodeCache.findCodes(field, MatchingVersion.V4, StepCounter.UNLIMITED))
+                        .containsExactlyElementsOf(HsCodes.findCodes(field, MatchingVersion.V4, StepCounter.UNLIMITED));
             }
         }
     }
@@ -20,12 +21,12 @@ class HsCodeCacheTest {
     @Test
     void separatesMatchingVersions() {
         String field = "&#57;306";
-        assertThat(HsCodes.findCodes(field, MatchingVersion.V3))
-                .isNotEqualTo(HsCodes.findCodes(field, MatchingVersion.V4));
+        assertThat(HsCodes.findCodes(field, MatchingVersion.V3, StepCounter.UNLIMITED))
+                .isNotEqualTo(HsCodes.findCodes(field, MatchingVersion.V4, StepCounter.UNLIMITED));
 
         for (MatchingVersion version : MatchingVersion.values()) {
-            assertThat(HsCodeCache.findCodes(field, version))
-                    .containsExactlyElementsOf(HsCodes.findCodes(field, version));
+            assertThat(HsCodeCache.findCodes(field, version, StepCounter.UNLIMITED))
+                    .containsExactlyElementsOf(HsCodes.findCodes(field, version, StepCounter.UNLIMITED));
         }
     }
 }

@@ -12,6 +12,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.protocol.ScoreRanges;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.testkit.RandomRules;
@@ -54,7 +55,7 @@ class RuleIndexTest {
             int[] scores = generator.createScores();
             int[] otherScores = generator.createScores();
             List<ScoreRanges> ranges = new ArrayList<>();
-            Match match = index.tryMatch(scan, scores, Integer.MAX_VALUE, ranges::add);
+            Match match = index.tryMatch(scan, scores, Integer.MAX_VALUE, ranges::add, StepCounter.UNLIMITED);
             Match otherMatch = index.match(scan, otherScores);
 
             assertThat(ranges.getFirst().contains(scores)).isTrue();

@@ -2,6 +2,7 @@ package io.shunt.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.protocol.StepCounter;
 import java.util.Locale;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -16,7 +17,8 @@ class ScanTermsTest {
             String field = String.format(
                     Locale.ROOT, "%04d%c%02d%c00", subheading / 100, separator, subheading % 100, separator);
             if (!HsCodes.isEditionYear(subheading / 100)) {
-                assertThat(HsCodes.findCodes(field, version)).containsExactly(field.replace("" + separator, ""));
+                assertThat(HsCodes.findCodes(field, version, StepCounter.UNLIMITED))
+                        .containsExactly(field.replace("" + separator, ""));
             }
         }
     }

@@ -11,6 +11,7 @@ import io.shunt.api.RuleMode;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
@@ -45,7 +46,7 @@ class ShadowRulesTest {
         RuleIndex index = RuleIndex.build(BROAD_RULES, SCORERS)
                 .apply(List.of(createShadowRule("ban").withMode(RuleMode.ENFORCE)), List.of());
 
-        Match match = index.tryMatch(SCAN, SCORES, 1, _ -> {});
+        Match match = index.tryMatch(SCAN, SCORES, 1, _ -> {}, StepCounter.UNLIMITED);
 
         assertThat(match.withoutShadowRules()).isEqualTo(new Match(Verdict.BLOCK, List.of("ban")));
         assertThat(match.shadowRuleIds())

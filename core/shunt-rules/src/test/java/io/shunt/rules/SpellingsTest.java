@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.ibm.icu.text.UnicodeSet;
 import io.shunt.api.Conditions;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanCodec;
 import java.util.List;
 import java.util.Random;
@@ -296,7 +297,8 @@ class SpellingsTest {
                         ScanCodec.encode(createScan().hsCode(hsCode).build())),
                 0x7FF,
                 MatchingVersion.LATEST,
-                terms);
+                terms,
+                StepCounter.UNLIMITED);
         return IntStream.range(0, terms.size()).mapToObj(terms::get).collect(Collectors.toSet());
     }
 

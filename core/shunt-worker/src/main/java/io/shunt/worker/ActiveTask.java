@@ -51,9 +51,6 @@ final class ActiveTask {
     /** The rule ids in the output. */
     int matchCount;
 
-    /** The join has met a row with over {@link #MAX_MATCH_COUNT} matches, and must continue on a thread of its own. */
-    boolean hasLargeRow;
-
     ActiveTask(Peer coordinator, Task request, long arrivalNanos, long delayNanos, long sequence) {
         this.key = new Key(coordinator, request.getId());
         this.request = request;
@@ -78,6 +75,23 @@ final class ActiveTask {
 
     int getUnjoinedRowCount() {
         return payloads.size() - output.getJoinedRowCount();
+    }
+
+    void addMatch(int rowIndex, RowJoin.Result result) {
+        if (result.match() != null) {
+            output.addMatches(result.match().toBuilder().setRowIndex(rowIndex));
+        }
+    }
+
+    /** Adds the next row to the output, which {@link CostlyRows} has joined. */
+    void addCostlyRow(RowJoin.Result result, long cpuNanos) {
+        addMatch(output.getJoinedRowCount(), result);
+        output.addJoinCpuNanos(cpuNanos).setJoinedRowCount(output.getJoinedRowCount() + 1);
+        matchCount += result.matchCount();
+    }
+
+    void failJoin(RuntimeException failure) {
+        output.clear().setRejection(TaskOutput.Rejection.FAILED).setFailureMessage(failure.toString());
     }
 
     /** Returns the CPU time that the join of the remaining rows usually takes. */

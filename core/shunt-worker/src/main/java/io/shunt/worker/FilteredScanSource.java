@@ -78,13 +78,22 @@ public final class FilteredScanSource {
         } else if (namedWhere == null
                 && where.getPartyCount() + where.getKeywordCount() == 0
                 && where.getSerializedSize() <= MAX_INLINE_WHERE_BYTES) {
-            source.read(
-                    request.getRange(),
-                    page -> onPage.accept(
-                            inlineFilter.filterPage(page, request.hasWhere() ? where : null),
-                            page.getSerializedSize()));
+            source.read(request.getRange(), page -> filterInline(new Read(request, null, isCancelled, onPage), page));
         } else {
             waitingReads.add(new Read(request, namedWhere, isCancelled, onPage));
+            startBackgroundReads();
+        }
+    }
+
+    /** A page with costly code fields is read again in its turn for the background, so that waiting pages stay bounded. */
+    private void filterInline(Read read, ScanPage page) {
+        ScanPage filtered = read.request().hasWhere()
+                ? inlineFilter.tryFilterPage(page, read.request().getWhere())
+                : page;
+        if (filtered != null) {
+            read.onPage().accept(filtered, page.getSerializedSize());
+        } else {
+            waitingReads.add(read);
             startBackgroundReads();
         }
     }

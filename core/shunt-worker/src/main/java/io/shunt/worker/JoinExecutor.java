@@ -9,7 +9,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Joins the rows of tasks in slices, the earliest due first. */
 final class JoinExecutor {
@@ -28,8 +27,7 @@ final class JoinExecutor {
     private final Consumer<ActiveTask> onEnded;
     private final NavigableSet<ActiveTask> queue = new TreeSet<>(ActiveTask::compareDueTimes);
 
-    /** A large row cannot be preempted, so it takes neither the event loop nor a slice's thread. Null in that executor. */
-    private final @Nullable JoinExecutor largeRowExecutor;
+    private final CostlyRows costlyRows;
 
     /** The CPU time that the unjoined rows in {@link #queue} usually take. */
     private long queuedWorkNanos;
@@ -46,25 +44,7 @@ final class JoinExecutor {
             long joinCostNanos,
             Predicate<ActiveTask> isActive,
             Consumer<ActiveTask> onEnded) {
-        this(
-                loop,
-                processor,
-                estimator,
-                joinCostNanos,
-                isActive,
-                onEnded,
-                new JoinExecutor(loop, processor, estimator, joinCostNanos, isActive, onEnded, null));
-    }
-
-    private JoinExecutor(
-            EventLoop loop,
-            Processor processor,
-            LoadEstimator estimator,
-            long joinCostNanos,
-            Predicate<ActiveTask> isActive,
-            Consumer<ActiveTask> onEnded,
-            @Nullable JoinExecutor largeRowExecutor) {
-        this.largeRowExecutor = largeRowExecutor;
+        costlyRows = new CostlyRows(loop, processor, estimator, joinCostNanos, this::resumeTask);
         this.loop = loop;
         this.processor = processor;
         this.estimator = estimator;
@@ -95,9 +75,7 @@ final class JoinExecutor {
     }
 
     void remove(ActiveTask task) {
-        if (largeRowExecutor != null) {
-            largeRowExecutor.remove(task);
-        }
+        costlyRows.remove(task);
         removeFromQueue(task);
     }
 
@@ -125,15 +103,6 @@ final class JoinExecutor {
                     Math.clamp((long) (SLICE_WALL_NANOS * estimator.getJoinSpeed(nowNanos)), 1, MAX_SLICE_CPU_NANOS);
             var slice = new JoinSlice(task, processor, joinCostNanos, targetCpuNanos);
             runningSliceCount++;
-            if (largeRowExecutor == null) {
-                processor.runIsolated(
-                        _ -> {
-                            slice.run();
-                            return false;
-                        },
-                        () -> finishSlice(task, slice, runnableSinceNanos));
-                continue;
-            }
             processor.run(
                     slice,
                     Math.min(MAX_SLICE_CPU_NANOS, task.getUnjoinedWorkNanos()),
@@ -155,13 +124,21 @@ final class JoinExecutor {
         return task;
     }
 
+    private void resumeTask(ActiveTask task) {
+        if (isActive.test(task) && !task.isJoinOver()) {
+            submit(task);
+        } else {
+            onEnded.accept(task);
+        }
+    }
+
     private void finishSlice(ActiveTask task, JoinSlice slice, long runnableSinceNanos) {
         runningSliceCount--;
         long nowNanos = loop.nanoTime();
         estimator.recordJoin(slice.getWorkNanos(), slice.getCpuNanos(), nowNanos - runnableSinceNanos, nowNanos);
         task.joinNanos += nowNanos - runnableSinceNanos;
-        if (isActive.test(task) && task.hasLargeRow && largeRowExecutor != null) {
-            largeRowExecutor.submit(task);
+        if (isActive.test(task) && slice.hasCostlyRow()) {
+            costlyRows.submit(task);
             scheduleStart();
         } else if (isActive.test(task) && !task.isJoinOver()) {
             // The loop has just polled for input, and has nothing to flush.

@@ -1,15 +1,9 @@
 package io.shunt.worker;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.shunt.api.RuleMatcher;
-import io.shunt.api.Verdict;
-import io.shunt.protocol.RowMatcher;
-import io.shunt.protocol.ScoreRanges;
-import io.shunt.protocol.ScorerDemand;
-import io.shunt.protocol.ScorerSet;
-import io.shunt.protocol.codec.MatchCodec;
+import io.shunt.protocol.StepBudget;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Processor;
@@ -25,22 +19,26 @@ final class JoinSlice implements Runnable {
     /** Rows with this many matches are not cheap, whatever their estimate. */
     private static final int MAX_BLOCK_MATCH_COUNT = 1_000;
 
+    /** Nor are rows with this many steps of the matcher. */
+    private static final int MAX_BLOCK_STEP_COUNT = StepBudget.MAX_STEP_COUNT / 10;
+
     private final ActiveTask task;
     private final Processor processor;
     private final long joinCostNanos;
     private final long targetCpuNanos;
     private final ScanParser parser = new ScanParser();
-    /** Those of the last row. */
-    private ScoreRanges scoreRanges = ScoreRanges.UNBOUNDED;
+    private final StepBudget budget = new StepBudget();
+    private final RowJoin join;
 
     private long cpuNanos;
     private double workNanos;
 
-    /** The slice has ended before a large row. */
+    /** The slice has ended before a row for {@link CostlyRows}. */
     private boolean isStopped;
 
     JoinSlice(ActiveTask task, Processor processor, long joinCostNanos, long targetCpuNanos) {
         this.task = task;
+        join = new RowJoin(task);
         this.processor = processor;
         this.joinCostNanos = joinCostNanos;
         this.targetCpuNanos = targetCpuNanos;
@@ -61,8 +59,12 @@ final class JoinSlice implements Runnable {
                         Math.clamp(MIN_BLOCK_CPU_NANOS / (rowCpuNanos + 1), 1, MAX_BLOCK_ROW_COUNT));
                 int blockRowCount = 0;
                 int matchCount = 0;
-                while (blockRowCount < maxRowCount && matchCount < MAX_BLOCK_MATCH_COUNT) {
+                long stepCount = 0;
+                while (blockRowCount < maxRowCount
+                        && matchCount < MAX_BLOCK_MATCH_COUNT
+                        && stepCount < MAX_BLOCK_STEP_COUNT) {
                     int rowMatchCount = joinRow(output.getJoinedRowCount() + blockRowCount);
+                    stepCount += budget.resetSteps();
                     if (isStopped) {
                         break;
                     }
@@ -70,20 +72,22 @@ final class JoinSlice implements Runnable {
                     blockRowCount++;
                 }
                 long blockCpuNanos = processor.getCpuTimeNanos() - startCpuNanos - cpuNanos;
-                rowCpuNanos = blockCpuNanos / Math.max(1, blockRowCount);
+                // The aborted row has taken nearly all the time of its block, which must not be charged to the rows
+                // before it.
+                rowCpuNanos = isStopped ? rowCpuNanos : blockCpuNanos / Math.max(1, blockRowCount);
                 for (int index = 0; index < blockRowCount; index++) {
                     output.addJoinCpuNanos(rowCpuNanos);
                 }
                 output.setJoinedRowCount(output.getJoinedRowCount() + blockRowCount);
                 cpuNanos += blockCpuNanos;
-                // The time of so many matches is the rows' cost, and must not count as this worker's slowness.
-                workNanos += isStopped || matchCount >= MAX_BLOCK_MATCH_COUNT
+                // The time of so many matches or steps is the rows' cost, and must not count as this worker's slowness.
+                workNanos += isStopped || matchCount >= MAX_BLOCK_MATCH_COUNT || stepCount >= MAX_BLOCK_STEP_COUNT
                         ? blockCpuNanos
                         : blockRowCount * task.request.getRowJoinWorkNanos();
                 task.matchCount += matchCount;
             }
         } catch (RuntimeException e) {
-            output.clear().setRejection(TaskOutput.Rejection.FAILED).setFailureMessage(e.toString());
+            task.failJoin(e);
         }
     }
 
@@ -94,37 +98,21 @@ final class JoinSlice implements Runnable {
             return 0;
         }
         ScanFields scan = parser.locateFields(task.payloads.get(rowIndex));
-        RowMatcher matcher = requireNonNull(task.matcher);
-        ScorerDemand demand = matcher.findDemand(scan, task.onDemandScorers);
-        ScorerSet visibleScorers = task.visibleScorers == null ? demand.scorers() : task.visibleScorers;
-        scoreRanges = ScoreRanges.UNBOUNDED;
-        // A row that lacks a score returns only its demand, and is joined again with that score.
-        RuleMatcher.Match match = task.knownScorers.containsAll(visibleScorers)
-                ? matcher.tryMatch(
-                        scan,
-                        task.onDemandScorers.minus(visibleScorers).maskScores(scores),
-                        task.hasLargeRow ? Integer.MAX_VALUE : ActiveTask.MAX_MATCH_COUNT,
-                        ranges -> scoreRanges = ranges)
-                : RuleMatcher.Match.CLEAR;
-        if (match == null) {
-            task.hasLargeRow = true;
+        RowJoin.Result result;
+        try {
+            result = join.joinRow(scan, scores, ActiveTask.MAX_MATCH_COUNT, budget);
+        } catch (StepCounter.AbortException _) {
             isStopped = true;
             return 0;
         }
         StandInScorer.burnRowCost(processor, joinCostNanos, scan.getCostFactor());
-        if (!match.isEmpty()
-                || !demand.scorers().isEmpty()
-                || !scoreRanges.ranges().isEmpty()) {
-            TaskOutput.Match encodedMatch = MatchCodec.encode(
-                    match, match.verdict() == Verdict.BLOCK ? matcher.countBlockingRules(match.ruleIds()) : 0);
-            task.output.addMatches(TaskOutput.RowMatch.newBuilder()
-                    .setRowIndex(rowIndex)
-                    .setMatch(encodedMatch.toByteString())
-                    .addAllNeededScorerIndexes(demand.scorers().indexes())
-                    .addAllNeedingRuleCounts(demand.ruleCounts())
-                    .addAllScoreRanges(MatchCodec.encodeScoreRanges(scoreRanges)));
-        }
-        return match.ruleIds().size() + match.shadowRuleIds().size();
+        task.addMatch(rowIndex, result);
+        return result.matchCount();
+    }
+
+    /** Returns whether the task's next row has too many steps or matches for a slice. */
+    boolean hasCostlyRow() {
+        return isStopped;
     }
 
     long getCpuNanos() {

@@ -36,6 +36,11 @@ final class LoadEstimator {
         recordBusyTime(cpuNanos, wallNanos, wallNanos, nowNanos);
     }
 
+    /** Such a row competes with the slices for a core, so its wall time says nothing about this worker's speed. */
+    void recordCostlyRow(long cpuNanos, long nowNanos) {
+        recordBusyTime(cpuNanos, cpuNanos, 0, nowNanos);
+    }
+
     /** Changes the number of tasks that wait for scores. Scorers that block share threads, so that time is the sample. */
     void addScoringTasks(int count, long nowNanos) {
         unrecordedScoringNanos +=

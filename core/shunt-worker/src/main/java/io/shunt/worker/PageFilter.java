@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.StepBudget;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanFields;
@@ -49,6 +51,18 @@ public final class PageFilter {
 
     PageFilter(long maxHeapBytes) {
         this.maxHeapBytes = maxHeapBytes;
+    }
+
+    /** Like {@link #filterPage}, for an event loop. Returns null if all rows together exceed one {@link StepBudget}. */
+    @Nullable
+    ScanPage tryFilterPage(ScanPage page, ConditionsRecord where) {
+        var filter = (ScanFilter) getPredicate(where);
+        var budget = new StepBudget();
+        try {
+            return applyPredicate(page, scan -> filter.test(scan, budget));
+        } catch (StepCounter.AbortException _) {
+            return null;
+        }
     }
 
     /** Returns {@code page} with only the rows that pass {@code where}. */

@@ -32,11 +32,12 @@ class FilteredScanSourceTest {
     private final Queue<Executable> backgroundWork = new ArrayDeque<>();
     private final List<ScanPage> pages = new ArrayList<>();
     private int startedReadCount;
+    private ScanPage storedPage = createPage("Dover Ltd", "Velmatek OOO", "");
 
     private final FilteredScanSource source = new FilteredScanSource(
             (_, onPage) -> {
                 startedReadCount++;
-                onPage.accept(createPage("Dover Ltd", "Velmatek OOO", ""));
+                onPage.accept(storedPage);
             },
             new BackgroundExecutor() {
                 @Override
@@ -90,6 +91,27 @@ class FilteredScanSourceTest {
 
         assertThat(pages).hasSize(10).containsOnly(createPage("Velmatek OOO"));
         assertThat(startedReadCount).isEqualTo(10);
+    }
+
+    @Test
+    void filtersAPageWithCostlyCodesInTheBackground() throws Throwable {
+        Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P1")
+                .hsCode("Ã¶&amp;├╢ 9306, ".repeat(120))
+                .build();
+        ScanPage page = ScanPage.newBuilder()
+                .setStatus(ScanPage.Status.COMPLETE)
+                .addRows(KeyedScan.newBuilder().setPayload(ScanCodec.encode(scan)))
+                .build();
+        storedPage = page;
+        Task request = Task.newBuilder()
+                .setWhere(ConditionsRecord.newBuilder().addHsPrefix("9306"))
+                .build();
+
+        source.read(request, () -> false, (filtered, _) -> pages.add(filtered));
+
+        assertThat(pages).isEmpty();
+        backgroundWork.remove().execute();
+        assertThat(pages).containsExactly(page);
     }
 
     private static ScanPage createPage(String... shippers) {

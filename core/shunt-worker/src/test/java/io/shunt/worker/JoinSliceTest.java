@@ -44,7 +44,9 @@ class JoinSliceTest {
     void stopsBeforeARowWithTooManyMatches() {
         ActiveTask task = createTask(3 * ActiveTask.MAX_MATCH_COUNT);
 
-        new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 0, 1).run();
+        var slice = new JoinSlice(task, new TimerProcessor(scheduler, node.getLoop()), 0, 1);
+        slice.run();
+        assertThat(slice.hasCostlyRow()).isTrue();
 
         assertThat(task.matchCount).as("matches in one output").isZero();
         assertThat(task.getUnjoinedRowCount()).isOne();

@@ -1,0 +1,24 @@
+package io.shunt.protocol;
+
+/** Aborts a match that takes too long for an event loop. Not thread-safe. */
+public final class StepBudget implements StepCounter {
+    /** About one millisecond. */
+    public static final int MAX_STEP_COUNT = 100_000;
+
+    private long stepCount;
+
+    @Override
+    public void addSteps(int addedCount) {
+        stepCount += addedCount;
+        if (stepCount > MAX_STEP_COUNT) {
+            throw new AbortException();
+        }
+    }
+
+    /** Restores the whole budget, and returns the steps since the previous call. */
+    public long resetSteps() {
+        long usedCount = stepCount;
+        stepCount = 0;
+        return usedCount;
+    }
+}
