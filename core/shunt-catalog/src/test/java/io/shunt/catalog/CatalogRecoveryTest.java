@@ -484,6 +484,7 @@ class CatalogRecoveryTest {
 
         cluster.forceRecovery(TestCluster.ADMIN);
         assertHasLostTopology();
+        assertThat(pinTopology().getIsRetentionUnconfirmed()).isTrue();
         assertThat(importRule()).isGreaterThan(RECOVERED_VERSION);
     }
 

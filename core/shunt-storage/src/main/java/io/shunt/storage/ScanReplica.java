@@ -73,17 +73,29 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
 
     private boolean hasRuleVersion;
 
-    /**
-     * Creates a replica that touches {@code baseDisk} only from the two executors.
-     *
-     * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
-     */
+    /** Creates a replica whose scrubber shares {@code readExecutor}. */
     public ScanReplica(
             NodeContext context,
             TopologyPinner pinner,
             Disk baseDisk,
             BackgroundExecutor writeExecutor,
             BackgroundExecutor readExecutor) {
+        this(context, pinner, baseDisk, writeExecutor, readExecutor, readExecutor);
+    }
+
+    /**
+     * Creates a replica that touches {@code baseDisk} only from the executors.
+     *
+     * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
+     * @param scrubExecutor separate too, because it reads whole tables
+     */
+    public ScanReplica(
+            NodeContext context,
+            TopologyPinner pinner,
+            Disk baseDisk,
+            BackgroundExecutor writeExecutor,
+            BackgroundExecutor readExecutor,
+            BackgroundExecutor scrubExecutor) {
         this.context = context;
         this.pinner = pinner;
         this.epochGate = new EpochGate(pinner);
@@ -122,6 +134,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             public void onProgress() {
                 replicaByGroupId.values().forEach(GroupReplica::advance);
                 dismissDamageOfFormerGroups();
+                scrubber.verifyTables();
             }
 
             @Override
@@ -146,7 +159,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.readHandler = new ReadHandler(store, this::findReadableReplica);
         this.historyHandler = new HistoryHandler(
                 store, new HistoryReader(context.loop(), store, disk, readExecutor), this::findReadableReplica);
-        this.scrubber = new Scrubber(context, store, disk, readExecutor);
+        this.scrubber = new Scrubber(context, store, disk, scrubExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());
         this.writeHandler = new WriteHandler(
@@ -379,10 +392,17 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                                 : null,
                         // Until the first rule version no sweep runs, and a restore can still correct the groups.
                         hasRuleVersion ? stationCheck.getFailure() : null,
-                        store.purgePolicy.getUnreadyReason())
+                        store.purgePolicy.getUnreadyReason(),
+                        describeVerification())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The node serves meanwhile, but no restart, replacement or change of members may rely on its disk yet. */
+    private @Nullable String describeVerification() {
+        long tableCount = scrubber.countUnverifiedTables();
+        return tableCount == 0 ? null : "verifying scans: %d tables remain".formatted(tableCount);
     }
 
     @Override
@@ -443,6 +463,10 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         return replicaByGroupId.values().stream()
                 .map(GroupReplica::describeCopy)
                 .filter(Objects::nonNull)
+                // The end of the change lets the leaving sources delete their copies.
+                .map(copy -> copy.getIsComplete() && scrubber.countUnverifiedTables() > 0
+                        ? copy.toBuilder().setIsComplete(false).build()
+                        : copy)
                 .toList();
     }
 
@@ -465,7 +489,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .sum();
         double bytesPerRow = (double) store.getSegmentBytes() / (double) Math.max(1, rowCount);
         replicaByGroupId.keySet().stream()
-                .filter(this::isGroupReady)
+                .filter(groupId -> isGroupReady(groupId) && scrubber.countUnverifiedTables() == 0)
                 .forEach(groupId -> health.putBytesByReadyGroupId(
                         groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
         return health;

@@ -244,10 +244,66 @@ class TableTest {
     }
 
     @Test
+    void nodeServesWhileItVerifiesItsTablesAndNoChangeEndsBeforeThat() {
+        storeScans(2);
+        compact();
+        List<RowKey> newKeys = cluster.store(cluster.createScans(1));
+
+        TestCluster.Intake intake = cluster.restart(0, cluster.get(0).disk);
+        intake.scrubNanos = Duration.ofSeconds(10).toNanos();
+        cluster.addSpareNode(2);
+        cluster.startChange(2, 0, 2);
+        cluster.announceTopology();
+        cluster.runFor(Duration.ofSeconds(8));
+
+        assertThat(intake.replica.getUnreadyReason()).isEqualTo("verifying scans: 1 tables remain");
+        assertThat(intake.replica.describeHealth().getBytesByReadyGroupIdMap()).isEmpty();
+        assertThat(cluster.readKeys(0)).isEqualTo(Set.copyOf(newKeys));
+        assertThat(cluster.getGroup().hasChange()).isTrue();
+
+        cluster.waitUntilAllReady();
+    }
+
+    @Test
+    void nodeIsReadyOnlyAfterItHasRepairedItsTables() throws IOException {
+        storeScans(2);
+        compact();
+        damageTable(0);
+        cluster.waitUntil(cluster.restart(0, cluster.get(0).disk)::isReady);
+
+        cluster.restart(1, new MemoryDisk());
+        cluster.waitUntilAllReady();
+
+        assertHasEveryScan(1);
+    }
+
+    @Test
+    void acceptedLossIncludesTheDamageOfTables() throws IOException {
+        storeScans(1);
+        compact();
+        damageTable(0);
+        MemoryDisk disk = cluster.get(0).disk;
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.get(0).replica.getUnreadyReason()).contains("scans/accept-loss");
+
+        disk.write("accept-loss", 0, new byte[0]);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.restartAll();
+            assertThat(cluster.readKeys(0, createRange()).size()).isBetween(SCAN_COUNT - 2_048, SCAN_COUNT - 1);
+        }
+    }
+
+    private void damageTable(int index) throws IOException {
+        MemoryDisk disk = cluster.get(index).disk;
+        disk.write(listTables(disk).getFirst(), 1_000, new byte[64]);
+    }
+
+    @Test
     void readOfADamagedBlockFailsInsteadOfOmittingRows() throws IOException {
         storeScans(2);
         compact();
-        cluster.get(0).disk.write(listTables(cluster.get(0).disk).getFirst(), 1_000, new byte[64]);
+        damageTable(0);
 
         assertThat(cluster.read(0, createRange()).status).isEqualTo(ScanPage.Status.UNAVAILABLE);
         cluster.waitUntilAllReady();

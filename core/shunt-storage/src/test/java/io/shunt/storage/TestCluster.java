@@ -60,11 +60,15 @@ final class TestCluster {
         final ScanReplica replica;
         long syncNanos = MILLISECONDS.toNanos(1);
         long readNanos = MILLISECONDS.toNanos(1);
+        long scrubNanos = MILLISECONDS.toNanos(1);
         long readBytes;
         int submittedReadCount;
         int pinCount;
         /** Makes every sync fail, which leaves unsynced writes on the disk. */
         boolean syncFails;
+
+        /** Makes the syncs of segments fail as on Linux, where the pages then count as written. */
+        boolean writeBackFails;
 
         /** The syncs that succeed before all others fail. It is negative once one has failed. */
         long remainingSyncCount = Long.MAX_VALUE;
@@ -82,7 +86,8 @@ final class TestCluster {
                     this::pinTopology,
                     new ObservedDisk(),
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
-                    new ObservedReadExecutor());
+                    new ObservedReadExecutor(),
+                    new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos));
         }
 
         /** The pin at the start takes no time if the node reaches the catalog. */
@@ -164,6 +169,9 @@ final class TestCluster {
 
             @Override
             public void sync(String name) throws IOException {
+                if (writeBackFails && name.endsWith(".segment") && disk.failWriteBack(name)) {
+                    throw new IOException("Input/output error");
+                }
                 if (syncFails || remainingSyncCount-- <= 0) {
                     throw new IOException("Input/output error");
                 }

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,15 @@ public final class MemoryDisk implements Disk {
         int syncedLength = -1;
         /** The synced content of each page that was written since, by its offset. */
         final Map<Integer, byte[]> syncedPageByOffset = new TreeMap<>();
+
+        /** What the device has of each page whose write-back has failed, by its offset. */
+        final Map<Integer, byte[]> stalePageByOffset = new TreeMap<>();
+
+        byte[] readDevice() {
+            byte[] stored = Arrays.copyOf(content, Blocks.alignToPage(length));
+            stalePageByOffset.forEach((offset, page) -> System.arraycopy(page, 0, stored, offset, PAGE_BYTES));
+            return stored;
+        }
     }
 
     private final Map<String, MemoryFile> files = new TreeMap<>();
@@ -42,7 +52,8 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public byte[] readUncached(String name, int length) throws IOException {
-        return read(name, 0, length);
+        MemoryFile file = getFile(name);
+        return Arrays.copyOf(file.readDevice(), Math.min(length, file.length));
     }
 
     @Override
@@ -69,7 +80,10 @@ public final class MemoryDisk implements Disk {
         }
         for (int page = offset - offset % PAGE_BYTES; page < end; page += PAGE_BYTES) {
             file.syncedPageByOffset.computeIfAbsent(
-                    page, start -> Arrays.copyOfRange(file.content, start, start + PAGE_BYTES));
+                    page,
+                    start -> Objects.requireNonNullElseGet(
+                            file.stalePageByOffset.remove(start),
+                            () -> Arrays.copyOfRange(file.content, start, start + PAGE_BYTES)));
         }
         System.arraycopy(content, 0, file.content, offset, content.length);
         file.length = Math.max(file.length, end);
@@ -91,6 +105,15 @@ public final class MemoryDisk implements Disk {
         }
     }
 
+    /** Acts like a failed sync on Linux: reads still return the unsynced pages, but no later sync writes them. Returns whether there were any. */
+    public boolean failWriteBack(String name) throws IOException {
+        MemoryFile file = getFile(name);
+        boolean hasUnsyncedPages = !file.syncedPageByOffset.isEmpty();
+        file.stalePageByOffset.putAll(file.syncedPageByOffset);
+        file.syncedPageByOffset.clear();
+        return hasUnsyncedPages;
+    }
+
     public long getUsedBytes() {
         return files.values().stream().mapToLong(file -> file.length).sum();
     }
@@ -110,7 +133,8 @@ public final class MemoryDisk implements Disk {
         deletedFiles.clear();
         files.values().removeIf(file -> file.syncedLength < 0 && random.nextBoolean());
         for (MemoryFile file : files.values()) {
-            file.content = Arrays.copyOf(file.content, Blocks.alignToPage(file.length));
+            file.content = file.readDevice();
+            file.stalePageByOffset.clear();
             file.syncedPageByOffset.forEach((offset, page) -> {
                 int writtenLength = 0;
                 switch (random.nextInt(5)) {

@@ -110,10 +110,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         var stateFiles = new StateFiles(disk);
         this.writer = new SegmentWriter(context, log, writeExecutor, this);
         this.purger = new SegmentPurger(loop, this, pinner, log, writeExecutor, listener);
-        this.state = new DurableState(loop, stateFiles, writeExecutor, () -> {
-            purger.deleteExpiredFiles();
-            listener.onProgress();
-        });
+        this.state = new DurableState(loop, stateFiles, writeExecutor, this::onStateSaved);
         this.clocks = new PeerClocks(loop);
         this.purgePolicy = new PurgePolicy(window, clocks, state::getWatermark);
         this.uptimeOffsetMillis = -NANOSECONDS.toMillis(loop.nanoTime());
@@ -129,6 +126,12 @@ public final class ScanStore implements SegmentWriter.Owner {
         metrics.registerGauge("storage_cache_bytes", index::getCacheBytes);
         metrics.registerGauge("storage_watermark_seconds", state::getWatermarkSecond);
         metrics.registerGauge("storage_disk_bytes", this::getSegmentBytes);
+    }
+
+    private void onStateSaved() {
+        damage.isRepairUnsaved = false;
+        purger.deleteExpiredFiles();
+        listener.onProgress();
     }
 
     public long getSegmentBytes() {
@@ -279,7 +282,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         // A segment that was purged or reloaded during the read says nothing about the disk.
         if (isLoaded() && segment.equals(segments.get(segment.id))) {
             LOG.error("Cannot read segment {}; reloading the scan store", segment.fileName, cause);
-            damage.suspectSegment = segment;
+            damage.suspectId = segment.id;
             reload();
         }
     }

@@ -35,6 +35,9 @@ public final class Segment {
     int committedLength;
 
     boolean sealed;
+
+    /** Whether this is a table of which the load has read only the summary. */
+    boolean isUnread;
     /** Whether bytes other than zeros follow the last intact block. */
     boolean hasTrailingGarbage;
 

@@ -1,6 +1,8 @@
 package io.shunt.storage.store;
 
 import io.shunt.protocol.metrics.Metrics;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -18,8 +20,14 @@ final class SegmentDamage {
 
     /** The end of the log when the store was last opened. */
     SegmentLog.Tail tail = new SegmentLog.Tail(0, 0);
-    /** The segment whose read failed, as it was before. The failure may have been transient. */
-    Segment suspectSegment = new Segment(0);
+    /** The segment whose read failed, or 0. The failure may have been transient. */
+    int suspectId;
+
+    /** Whether a restart could still take repaired damage for a loss. */
+    boolean isRepairUnsaved;
+
+    /** Of the segments that the store had before its last reload. */
+    private final Map<SegmentFile, Integer> intactBytesByPreviousFile = new HashMap<>();
 
     private final DurableState state;
     private final LongAdder corruptionCounter;
@@ -51,6 +59,22 @@ final class SegmentDamage {
         return unreadableIds.isEmpty() ? null : unreadableIds.first();
     }
 
+    /**
+     * Called before a reload forgets {@code segments}. Returns the last id that must exist, because the journal that also records
+     * it can be deleted with them. A segment without a commit may have no file.
+     */
+    int recordPreviousSegments(Collection<Segment> segments) {
+        int lastId = damagedFileById.isEmpty() ? 0 : damagedFileById.lastKey();
+        intactBytesByPreviousFile.clear();
+        for (Segment segment : segments) {
+            if (segment.intactBytes > 0) {
+                intactBytesByPreviousFile.put(segment.file, segment.intactBytes);
+                lastId = Math.max(lastId, segment.id);
+            }
+        }
+        return lastId;
+    }
+
     /** Judges a segment that was just loaded. */
     void checkIntegrity(Segment segment) {
         if (unreadableIds.remove(segment.id)) {
@@ -65,7 +89,7 @@ final class SegmentDamage {
         }
         if (segment.lacksCommittedBlocks()
                 || (!isTail && !segment.sealed && (segment.file.isTable() || state.manifest.requiresSeal(segment.id)))
-                || (segment.id == suspectSegment.id && segment.intactBytes < suspectSegment.intactBytes)) {
+                || segment.intactBytes < intactBytesByPreviousFile.getOrDefault(segment.file, 0)) {
             if (!state.manifest.isRepaired(segment)) {
                 recordDamage(
                         segment.file, "is corrupt: intact_length=%d, gaps=%s".formatted(segment.length, segment.gaps));
@@ -104,6 +128,7 @@ final class SegmentDamage {
                 state.manifest.markRepaired(segment);
             }
             state.markDirty();
+            isRepairUnsaved = true;
         }
         damagedIds.clear();
         unreadableIds.clear();

@@ -6,6 +6,8 @@ import io.shunt.storage.row.RowBuffer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +86,9 @@ final class SegmentLog {
             return tail;
         }
         overlayDisk.clearOverlay();
+        if (segmentId != 0) {
+            restoreUnwrittenPages(fileName);
+        }
         if (!entries.isEmpty()) {
             try {
                 journal.appendCheckpoint(tail.segmentId(), committedLength);
@@ -99,6 +104,10 @@ final class SegmentLog {
     IndexDelta append(int id, RowBuffer rows, Blocks.Timestamp timestamp, int journalCopyCount) throws IOException {
         if (needsReplay) {
             replay(journal.readEntries());
+            if (segmentId != 0 && id != segmentId) {
+                String previousName = Segment.formatFileName(segmentId);
+                rewritePages(previousName, findUnwrittenPages(previousName));
+            }
         }
         needsReplay = true;
         if (id != segmentId) {
@@ -131,6 +140,54 @@ final class SegmentLog {
             segmentId = 0;
         }
         overlayDisk.delete(file.formatName());
+    }
+
+    /** Writes the pages of a failed commit again. If the disk still refuses them, readers see the file without them. */
+    private void restoreUnwrittenPages(String fileName) throws IOException {
+        Map<Integer, byte[]> pageByOffset = findUnwrittenPages(fileName);
+        try {
+            rewritePages(fileName, pageByOffset);
+        } catch (IOException exception) {
+            LOG.error("Cannot write the last commit of segment {}; ignoring that commit", fileName, exception);
+            overlayDisk.setOverlay(fileName, disk.readUncached(fileName, ScanStore.MAX_SEGMENT_BYTES));
+            needsReplay = true;
+        }
+    }
+
+    /**
+     * Returns the pages after the last commit that the page cache has and the device lacks. After a failed write-back, Linux marks
+     * them as clean, and the next sync succeeds. No other page may be rewritten, because a torn write could damage a commit.
+     */
+    private Map<Integer, byte[]> findUnwrittenPages(String fileName) {
+        Map<Integer, byte[]> pageByOffset = new TreeMap<>();
+        try {
+            int fileLength = disk.getLength(fileName);
+            if (fileLength <= committedLength) {
+                return pageByOffset;
+            }
+            byte[] stored = Arrays.copyOf(disk.readUncached(fileName, fileLength), fileLength);
+            for (int offset = committedLength - committedLength % Disk.PAGE_BYTES;
+                    offset < fileLength;
+                    offset += Disk.PAGE_BYTES) {
+                byte[] page = disk.read(fileName, offset, Disk.PAGE_BYTES);
+                if (!Arrays.equals(page, 0, page.length, stored, offset, offset + page.length)) {
+                    pageByOffset.put(offset, page);
+                }
+            }
+        } catch (IOException exception) {
+            // The load or the scrubber records the segment as damaged if the error lasts.
+            LOG.error("Cannot compare segment {} with its cached pages", fileName, exception);
+        }
+        return pageByOffset;
+    }
+
+    private void rewritePages(String fileName, Map<Integer, byte[]> pageByOffset) throws IOException {
+        for (Map.Entry<Integer, byte[]> page : pageByOffset.entrySet()) {
+            disk.write(fileName, page.getKey(), page.getValue());
+        }
+        if (!pageByOffset.isEmpty()) {
+            disk.sync(fileName);
+        }
     }
 
     private void sealSegment() throws IOException {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,7 +104,10 @@ final class StoreLoader {
                                 + "create the file scans/%s to accept the loss of its last scans")
                         .formatted(Journal.FILE_NAME, ScanStore.ACCEPT_LOSS_FILE_NAME);
             case LOADING -> "loading scans: %d segments remain".formatted(unloadedFiles.size());
-            case LOADED -> store.state.getFailure() != null ? store.state.getFailure() : store.writer.getFailure();
+            case LOADED ->
+                Optional.ofNullable(store.state.getFailure())
+                        .or(() -> Optional.ofNullable(store.writer.getFailure()))
+                        .orElse(store.damage.isRepairUnsaved ? "recording the repair of a file" : null);
         };
     }
 
@@ -193,6 +197,9 @@ final class StoreLoader {
         acceptsLoss = directory.acceptsLoss();
         int lastSegmentId = Math.max(tail.segmentId(), store.state.manifest.getLastRemovedId());
         lastSegmentId = Math.max(lastSegmentId, segmentIds.isEmpty() ? 0 : segmentIds.getLast());
+        lastSegmentId = Math.max(
+                lastSegmentId,
+                store.damage.recordPreviousSegments(store.getSegments().values()));
         store.clearSegments(lastSegmentId);
         if (startPosition < 0) {
             boolean isTailPurged = store.state.manifest.getLastRemovedId() == lastSegmentId;
@@ -235,13 +242,17 @@ final class StoreLoader {
             });
             return;
         }
-        boolean isSuspect = file.lastId() == store.damage.suspectSegment.id;
+        boolean isSuspect = file.lastId() == store.damage.suspectId;
         boolean trustsSummary = file.isTable()
                 && !isSuspect
                 && !store.damage.contains(file.lastId())
                 && !store.state.manifest.wasDamaged(file.lastId());
+        // An accepted loss must include all damage, so that start cannot leave it to the scrubber.
+        boolean verifiesTable = acceptsLoss;
         readExecutor.submit(
-                () -> trustsSummary ? loadTable(file) : IndexDelta.compute(file, 0, readSegment(file, isSuspect)),
+                () -> trustsSummary
+                        ? loadTable(file, verifiesTable)
+                        : IndexDelta.compute(file, 0, readSegment(file, isSuspect)),
                 delta -> {
                     store.damage.checkIntegrity(delta.segment());
                     finishLoad(delta);
@@ -253,12 +264,18 @@ final class StoreLoader {
                 });
     }
 
-    /** Runs on the read executor's thread. Damage to the rest of the table shows when it is read or scrubbed. */
-    private IndexDelta loadTable(SegmentFile file) throws IOException {
+    /** Runs on the read executor's thread. Unless it {@code verifiesTable}, the {@link Scrubber} does that next. */
+    private IndexDelta loadTable(SegmentFile file, boolean verifiesTable) throws IOException {
         try {
-            return Table.readSummary(disk, file);
+            IndexDelta delta = Table.readSummary(disk, file);
+            if (verifiesTable) {
+                Scrubber.verifyFile(disk, file, delta.segment().listIntactRanges());
+            } else {
+                delta.segment().isUnread = true;
+            }
+            return delta;
         } catch (IOException exception) {
-            LOG.error("Cannot read the summary of table {}; reading its rows", file.formatName(), exception);
+            LOG.error("Table {} is damaged or unreadable; reading its rows", file.formatName(), exception);
             return IndexDelta.compute(file, 0, readSegment(file, /* isSuspect= */ true));
         }
     }
@@ -277,7 +294,7 @@ final class StoreLoader {
         Segment segment = id == null ? null : store.getSegments().get(id);
         if (id != null && segment != null && !isRetryingRead) {
             isRetryingRead = true;
-            boolean isSuspect = id == store.damage.suspectSegment.id;
+            boolean isSuspect = id == store.damage.suspectId;
             readExecutor.submit(
                     () -> readSegment(segment.file, isSuspect).length,
                     _ -> {
