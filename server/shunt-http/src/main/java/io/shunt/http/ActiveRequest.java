@@ -127,6 +127,9 @@ final class ActiveRequest {
             while (exchange != null && content.content().isReadable()) {
                 gzipDecoder.decompressSlice(content.content(), bytes -> onBodyBytes(bytes, /* isLast= */ false));
             }
+            if (exchange != null && isLast) {
+                gzipDecoder.checkEnd();
+            }
         } catch (ShuntException e) {
             writeRefusal(Reply.ofFailure(e));
         }

@@ -1,6 +1,9 @@
 package io.shunt.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.compression.JdkZlibDecoder;
@@ -8,6 +11,7 @@ import io.netty.handler.codec.compression.ZlibWrapper;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.shunt.api.ShuntException;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.function.Consumer;
 
@@ -15,6 +19,12 @@ import java.util.function.Consumer;
 final class GzipDecoder {
     /** Deflate expands at most 1,032 times, so the consumer can refuse a body after each MiB of output. */
     private static final int INPUT_SLICE_BYTES = 1 << 10;
+
+    private static final String PROBE_TEXT = "end";
+
+    /** {@link #PROBE_TEXT} as one gzip member. */
+    private static final byte[] PROBE_MEMBER =
+            HexFormat.of().parseHex("1f8b08000000000002034bcd4b0100b133fc0003000000");
 
     private final EmbeddedChannel decoder = new EmbeddedChannel(
             new JdkZlibDecoder(ZlibWrapper.GZIP, /* decompressConcatenated= */ true, /* maxAllocation= */ 0));
@@ -44,6 +54,19 @@ final class GzipDecoder {
             } finally {
                 output.release();
             }
+        }
+    }
+
+    /**
+     * Throws {@link ShuntException} unless the body has ended with the trailer of a member, whose checksum covers its content. The decoder
+     * does not expose that state, but only in it does a further member decode as it should.
+     */
+    void checkEnd() {
+        ByteBuf output = Unpooled.buffer();
+        decompressSlice(Unpooled.wrappedBuffer(PROBE_MEMBER), output::writeBytes);
+        if (!output.toString(US_ASCII).equals(PROBE_TEXT)) {
+            throw ShuntException.invalidArgument(
+                    "Content-Encoding=gzip, but the body is not valid gzip: it ends before its checksum");
         }
     }
 

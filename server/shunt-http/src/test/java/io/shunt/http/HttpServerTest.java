@@ -120,6 +120,20 @@ class HttpServerTest {
         assertThat(server.hasMessage()).isFalse();
     }
 
+    @Test
+    void refusesAGzipBodyThatEndsAnywhereBeforeItsEnd() throws Exception {
+        String body = compressText(STORE_BODY);
+        RawConnection connection = start(TestServer.LIMITS);
+        for (int length = 1; length < body.length(); length++) {
+            assertThat(connection
+                            .send(formatEncodedPost("gzip", body.substring(0, length)))
+                            .readResponse()
+                            .body())
+                    .contains("not valid gzip");
+        }
+        assertThat(server.hasMessage()).isFalse();
+    }
+
     /** Returns one character for each compressed byte. */
     private static String compressText(String text) throws IOException {
         var bytes = new ByteArrayOutputStream();
