@@ -1,5 +1,9 @@
 package io.shunt.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.Console;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,10 +26,7 @@ public final class TextTable {
         StringBuilder escaped = null;
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            boolean isUnsafe = Character.isISOControl(character)
-                    || (character >= 0x202A && character <= 0x202E)
-                    || (character >= 0x2066 && character <= 0x2069);
-            if (isUnsafe) {
+            if (isUnsafe(character)) {
                 escaped = escaped == null ? new StringBuilder().append(text, 0, index) : escaped;
                 escaped.append("\\u").append(HexFormat.of().toHexDigits(character));
             } else if (escaped != null) {
@@ -33,6 +34,24 @@ public final class TextTable {
             }
         }
         return escaped == null ? text : escaped.toString();
+    }
+
+    static boolean isUnsafe(char character) {
+        return Character.isISOControl(character)
+                || (character >= 0x202A && character <= 0x202E)
+                || (character >= 0x2066 && character <= 0x2069);
+    }
+
+    /** Returns {@code lines}, escaped if standard output is a terminal. A file must keep every character. */
+    public static byte[] escapeForTerminal(byte[] lines) {
+        Console console = System.console();
+        return console == null || !console.isTerminal()
+                ? lines
+                : new String(lines, UTF_8)
+                        .lines()
+                        .map(line -> escapeText(line) + "\n")
+                        .collect(joining())
+                        .getBytes(UTF_8);
     }
 
     public void addRow(Object... cells) {

@@ -14,8 +14,8 @@ import io.shunt.rulefile.RuleCsv;
 import io.shunt.rulefile.RuleFile;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.format.RuleJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -63,7 +63,7 @@ public final class RulesCommand {
                         base.getVersion(), ruleSet.rules(), CatalogCodec.formatDigest(base.getContentHash()));
             }
         }
-        PrintStream output = System.out;
+        var output = new ByteArrayOutputStream();
         if (format == Format.CSV) {
             RuleCsv.write(ruleSet, output);
         } else {
@@ -72,6 +72,7 @@ public final class RulesCommand {
                 json.writeRaw('\n');
             }
         }
+        System.out.writeBytes(TextTable.escapeForTerminal(output.toByteArray()));
     }
 
     @Command(name = "history", description = "Lists the versions, newest first.")
