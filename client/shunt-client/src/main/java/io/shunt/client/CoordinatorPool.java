@@ -222,6 +222,7 @@ final class CoordinatorPool implements Coordinators {
         if (state.getEpoch() > topologyEpoch && !context.isClosed()) {
             topologyEpoch = state.getEpoch();
             updateLinks(state);
+            context.resumeWaitingCalls();
         }
     }
 

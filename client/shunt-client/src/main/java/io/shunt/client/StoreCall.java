@@ -28,13 +28,26 @@ final class StoreCall extends RoutedCall<Void> {
     /** Allows for a link of 0.5 Mbit/s. */
     private static final int MAX_TRANSFER_SLOWDOWN = 32;
 
-    /** The coordinators that have refused a screen's scans. */
+    private enum Kind {
+        /** The caller learns of each refusal. */
+        STORE,
+        /** It continues the write of a screen. */
+        SCREEN,
+        /** It fails with the code of a refusal only if that is {@linkplain #isPermanent permanent}. */
+        RESEND
+    }
+
+    /** The members that have refused the scans. */
     private final Set<String> refusingNodeIds = new HashSet<>();
+
+    /** A seed's address can be another name of any member, so its refusal only excludes it. */
+    private final Set<String> refusingSeedIds = new HashSet<>();
+
+    private Kind kind = Kind.STORE;
+    private int refusalCount;
 
     /** The screen whose write this call continues, until that has ended. */
     private @Nullable ScreenCall screen;
-
-    private boolean continuesScreen;
 
     private long backoffNanos;
     private boolean holdsReservation;
@@ -61,7 +74,7 @@ final class StoreCall extends RoutedCall<Void> {
                 : screen.deadline;
         StoreCall call = new StoreCall(context, request, deadline, screen.getStation());
         call.screen = screen;
-        call.continuesScreen = true;
+        call.kind = Kind.SCREEN;
         var _ = screen.getFuture().whenComplete((_, _) -> context.getLoop().execute(() -> call.screen = null));
         return call;
     }
@@ -69,7 +82,7 @@ final class StoreCall extends RoutedCall<Void> {
     /** Resends the scans of a screen that an earlier call or process has left unconfirmed. */
     static StoreCall createResend(CallContext context, List<Scan> scans, Deadline deadline) {
         StoreCall call = new StoreCall(context, Requests.encodeResend(scans), deadline, Requests.findStation(scans));
-        call.continuesScreen = true;
+        call.kind = Kind.RESEND;
         return call;
     }
 
@@ -100,12 +113,12 @@ final class StoreCall extends RoutedCall<Void> {
     /** A screen with a scan outside the retention reports that cause, although its other scans are stored. */
     @Override
     boolean isRefusalFinal(ErrorCode code) {
-        return super.isRefusalFinal(code) || (continuesScreen && code == ErrorCode.OUTSIDE_RETENTION);
+        return super.isRefusalFinal(code) || (continuesScreen() && code == ErrorCode.OUTSIDE_RETENTION);
     }
 
     @Override
     boolean failsWhenUnreachable() {
-        return !continuesScreen;
+        return !continuesScreen();
     }
 
     @Override
@@ -135,12 +148,16 @@ final class StoreCall extends RoutedCall<Void> {
         if (findRetryReason(failure) != null && canAttempt()) {
             return;
         }
-        refusingNodeIds.add(attempt.getLink().getNodeId());
-        if (!continuesScreen || !hasAlternativeCoordinator()) {
-            failWithRefusal(failure);
+        CoordinatorLink link = attempt.getLink();
+        (link.getMember() == null ? refusingSeedIds : refusingNodeIds).add(link.getNodeId());
+        refusalCount++;
+        if (!needsFurtherRefusal(failure)) {
+            endWithRefusal(failure);
             return;
         }
-        context.addRefusedStore(this, failure);
+        if (holdsReservation) {
+            context.addRefusedStore(this, failure);
+        }
         if (!hasRunningAttempt()) {
             dispatch(AttemptReason.RESEND);
         }
@@ -152,19 +169,52 @@ final class StoreCall extends RoutedCall<Void> {
 
     /**
      * A refusal can come from one coordinator's clock or heap, and a gateway cannot pass it on. So it is final only from a
-     * second coordinator, even if that is down now, and from a third if one is connected.
+     * second member, even if that is down or undiscovered now, and from a third if one is connected. A plain store asks again only
+     * about a time, after which its caller would drop the scans, and waits for no member that is down.
      */
-    private boolean hasAlternativeCoordinator() {
-        return refusingNodeIds.size() < MAX_RETRY_COUNT
-                && context.getCoordinators().listMemberLinks().stream()
-                        .filter(this::canUseLink)
-                        .anyMatch(link -> refusingNodeIds.size() == 1
-                                || link.getConnection() == CoordinatorLink.Connection.CONNECTED);
+    private boolean needsFurtherRefusal(Failure refusal) {
+        if (!canAttempt()
+                || refusingNodeIds.size() >= MAX_RETRY_COUNT
+                || (kind == Kind.STORE && Failures.decodeCode(refusal) != ErrorCode.OUTSIDE_RETENTION)) {
+            return false;
+        }
+        List<CoordinatorLink> links = context.getCoordinators().listMemberLinks();
+        boolean isMinimumOpen = refusingNodeIds.size() < 2;
+        return links.isEmpty()
+                || links.stream().filter(this::canUseLink).anyMatch(link -> switch (link.getConnection()) {
+                    case CONNECTED -> true;
+                    case DISCONNECTED -> isMinimumOpen && continuesScreen();
+                    default -> isMinimumOpen;
+                });
+    }
+
+    private void endWithRefusal(Failure refusal) {
+        if (kind == Kind.RESEND && !isPermanent(refusal)) {
+            failWithUnknownOutcome(refusal);
+        } else if (refusalCount > 1 && refusalCount == getAttemptCount() && kind == Kind.STORE) {
+            // No attempt has stored anything.
+            fail(refusal);
+        } else {
+            failWithRefusal(refusal);
+        }
+    }
+
+    /**
+     * Returns whether no later resend can store the refused scans. They have been screened, so they are valid. A station can be
+     * opened, a token replaced and a release upgraded, and a time that is ahead arrives.
+     */
+    private static boolean isPermanent(Failure refusal) {
+        return Failures.decodeCode(refusal) == ErrorCode.OUTSIDE_RETENTION && !refusal.getNamesFutureScan();
+    }
+
+    private boolean continuesScreen() {
+        return kind != Kind.STORE;
     }
 
     @Override
     boolean canUseLink(CoordinatorLink link) {
-        return refusingNodeIds.isEmpty() || !refusingNodeIds.contains(link.getNodeId());
+        return refusalCount == 0
+                || !(link.getMember() == null ? refusingSeedIds : refusingNodeIds).contains(link.getNodeId());
     }
 
     private int estimateHeapBytes() {
@@ -193,7 +243,7 @@ final class StoreCall extends RoutedCall<Void> {
     long getHedgeDelayNanos() {
         long delayNanos = backoffNanos + context.getLoop().random().nextLong(backoffNanos);
         return getTransferBackoffNanos()
-                + (continuesScreen ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos()));
+                + (continuesScreen() ? delayNanos : Math.min(delayNanos, getMaxHedgeDelayNanos()));
     }
 
     private long getTransferBackoffNanos() {
@@ -225,7 +275,7 @@ final class StoreCall extends RoutedCall<Void> {
 
     /** Returns whether the verdicts have been delivered, so that no caller waits for this write. */
     private boolean isInBackground() {
-        return continuesScreen && (screen == null || screen.isFinished());
+        return continuesScreen() && (screen == null || screen.isFinished());
     }
 
     private boolean isEveryLinkCongested() {

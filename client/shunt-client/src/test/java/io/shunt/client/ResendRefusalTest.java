@@ -3,17 +3,27 @@ package io.shunt.client;
 import static io.shunt.client.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Scan;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
+import io.shunt.testkit.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One coordinator's refusal does not end the resending of a screen's scans. */
 class ResendRefusalTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
     private final TestCluster cluster = new TestCluster(2);
 
     @Test
@@ -48,6 +58,40 @@ class ResendRefusalTest {
 
         assertThat(getErrorCode(future.resultNow().storeOutcome())).isEqualTo(ErrorCode.OUTSIDE_RETENTION);
         assertThat(cluster.exchanges).map(Exchange::getCoordinator).containsExactlyElementsOf(cluster.coordinators);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"store", "resend"})
+    void newClientTakesNoSingleCoordinatorsWordForATime(String kind) {
+        cluster.get(0).handler = ResendRefusalTest::refuseWrite;
+        SimulatedNode node = cluster.network.addClient("new", ByteString.copyFromUtf8("token"));
+        ClientEngine engine = ClientEngine.createForCluster(
+                node.getLoop(), node, node.getContext().metrics(), List.of("host-0:1"));
+        var client = new ShuntClient(engine);
+        node.start(engine);
+        List<Scan> scans = List.of(TestCluster.createScan(0));
+
+        var future = kind.equals("store") ? client.store(scans, TIMEOUT) : client.resend(scans, TIMEOUT);
+        cluster.waitFor(future);
+
+        assertThat(cluster.get(0).exchanges).isNotEmpty();
+        assertThat(future).isCompleted();
+    }
+
+    @ParameterizedTest
+    @EnumSource(ErrorCode.class)
+    void resendReportsOnlyAnExpiryAsPermanent(ErrorCode code) {
+        for (boolean namesFutureScan : List.of(false, true)) {
+            cluster.setHandler(exchange -> exchange.respond(Response.newBuilder()
+                    .setFailure(Failures.create(code, "refused").toBuilder().setNamesFutureScan(namesFutureScan))));
+
+            var future = cluster.client.resend(List.of(TestCluster.createScan(0)), TIMEOUT);
+            cluster.waitFor(future);
+
+            assertThat(getErrorCode(future))
+                    .isEqualTo(
+                            code == ErrorCode.OUTSIDE_RETENTION && !namesFutureScan ? code : ErrorCode.OUTCOME_UNKNOWN);
+        }
     }
 
     @Test

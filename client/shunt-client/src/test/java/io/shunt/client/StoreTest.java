@@ -48,7 +48,8 @@ class StoreTest {
         CompletableFuture<?> refusedAtOnce = call.get();
         cluster.waitFor(refusedAtOnce);
 
-        assertThat(cluster.exchanges).hasSize(3);
+        // Three coordinators must refuse a time.
+        assertThat(cluster.exchanges).hasSize(refusal == ErrorCode.OUTSIDE_RETENTION ? 7 : 3);
         assertThat(TestCluster.getErrorCode(retried)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
         assertThat(TestCluster.getErrorCode(refusedAtOnce)).isEqualTo(refusal);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ClusterStatus;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
@@ -23,6 +24,7 @@ import io.shunt.workload.WorkloadParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -157,6 +159,33 @@ class FleetRepairTest {
         simulation.await(client.getAdmin().decommissionNode("intake-0", TIMEOUT));
         storeScans(ROW_COUNT, 2 * ROW_COUNT);
         assertThat(countRows()).isEqualTo(2 * ROW_COUNT);
+    }
+
+    @Test
+    void resendStoresWhatItCanAndIsRefusedForGoodOnlyForExpiredScans() {
+        startCluster(1);
+        simulation.await(client.getAdmin().closeStation("intake-0", TIMEOUT));
+        Map<Scan, ErrorCode> expectedCodeByScan = new LinkedHashMap<>();
+        for (String station : List.of("intake-0", "intake-1", "unknown")) {
+            for (int leadHours : new int[] {-2, 2, 30}) {
+                boolean isPermanent = leadHours < 0 || (leadHours > 24 && station.equals("intake-1"));
+                expectedCodeByScan.put(
+                        Scan.builder(station, "1", FROM.plusSeconds(3_600L * leadHours), "other")
+                                .build(),
+                        isPermanent ? ErrorCode.OUTSIDE_RETENTION : ErrorCode.OUTCOME_UNKNOWN);
+            }
+        }
+
+        expectedCodeByScan.forEach((refusedScan, expectedCode) -> {
+            long rowCount = countRows();
+            Scan validScan = Scan.builder("intake-2", "valid-" + rowCount, FROM, "parcel")
+                    .build();
+
+            assertThatThrownBy(() -> simulation.await(client.resend(List.of(refusedScan, validScan), TIMEOUT)))
+                    .cause()
+                    .hasFieldOrPropertyWithValue("code", expectedCode);
+            assertThat(countRows()).isEqualTo(rowCount + 1);
+        });
     }
 
     @Test

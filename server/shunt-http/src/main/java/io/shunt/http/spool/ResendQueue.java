@@ -9,11 +9,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,14 +32,35 @@ final class ResendQueue {
     /** Each station has its own limit, so that one without a write quorum delays no other. */
     static final int MAX_RESENDS_PER_STATION = 32;
 
-    /** No further resend starts while the running ones have this size. */
+    /** The stations whose last resend failed share this size of running resends, and so do all others. */
     private static final int MAX_RUNNING_BYTES = 8 << 20;
 
+    /** A station can always run one resend up to this size. */
+    private static final int MAX_UNCHARGED_BYTES = 128 << 10;
+
     private static final int RETRY_DELAY_MILLIS = 500;
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private static final class Budget {
+        long runningBytes;
+    }
 
     private static final class Station {
-        final Queue<SpoolFile> files = new ArrayDeque<>();
+        /** Those that have failed follow the others. */
+        final Deque<SpoolFile> files = new ArrayDeque<>();
+
+        Budget budget;
         int runningCount;
+        long nextWarningNanos = System.nanoTime();
+
+        Station(Budget budget) {
+            this.budget = budget;
+        }
+
+        boolean canStartResend() {
+            return budget.runningBytes < MAX_RUNNING_BYTES
+                    || (runningCount == 0 && files.getFirst().diskBytes() <= MAX_UNCHARGED_BYTES);
+        }
     }
 
     private final ScheduledExecutorService executor;
@@ -48,7 +70,8 @@ final class ResendQueue {
     /** The stations that may be able to start a resend, in round-robin order. */
     private final SequencedSet<Station> readyStations = new LinkedHashSet<>();
 
-    private long runningBytes;
+    private final Budget healthyBudget = new Budget();
+    private final Budget failingBudget = new Budget();
 
     ResendQueue(
             ScheduledExecutorService executor,
@@ -59,21 +82,17 @@ final class ResendQueue {
         this.onRemoved = onRemoved;
     }
 
-    void addFile(SpoolFile file) {
-        Station station = stationByHash.computeIfAbsent(file.getStationHash(), _ -> new Station());
-        station.files.add(file);
-        startResends(station);
+    /** {@code files} are in order of age. */
+    void addFiles(List<SpoolFile> files) {
+        for (SpoolFile file : files.reversed()) {
+            Station station = stationByHash.computeIfAbsent(file.getStationHash(), _ -> new Station(healthyBudget));
+            station.files.addFirst(file);
+            readyStations.add(station);
+        }
+        startResends();
     }
 
-    /** Deletes {@code file} unless a further resend can succeed. {@code failure} is null for a confirmed write. */
-    void onStoreEnded(SpoolFile file, @Nullable Throwable failure) {
-        if (failure != null && isRetriable(failure)) {
-            addFile(file);
-            return;
-        }
-        if (failure != null) {
-            LOG.warn("The cluster refuses scans of an answered screen, so they are dropped: {}", failure.getMessage());
-        }
+    void deleteFile(SpoolFile file) {
         try {
             Files.deleteIfExists(file.path());
         } catch (IOException e) {
@@ -82,21 +101,27 @@ final class ResendQueue {
         onRemoved.accept(file);
     }
 
-    private static boolean isRetriable(Throwable failure) {
-        return !(failure instanceof ShuntException refusal)
-                || (refusal.getCode() != ErrorCode.OUTSIDE_RETENTION
-                        && refusal.getCode() != ErrorCode.INVALID_ARGUMENT);
+    /** See {@link io.shunt.client.ShuntClient#resend}. */
+    private static boolean isRetriable(@Nullable Throwable failure) {
+        return failure != null
+                && !(failure instanceof ShuntException refusal && refusal.getCode() == ErrorCode.OUTSIDE_RETENTION);
     }
 
-    private void startResends(Station changedStation) {
-        readyStations.add(changedStation);
-        while (runningBytes < MAX_RUNNING_BYTES && !readyStations.isEmpty()) {
+    private void startResends() {
+        List<Station> waitingStations = new ArrayList<>();
+        while (!readyStations.isEmpty()) {
             Station station = readyStations.removeFirst();
-            if (station.runningCount < MAX_RESENDS_PER_STATION && !station.files.isEmpty()) {
+            if (station.runningCount == MAX_RESENDS_PER_STATION || station.files.isEmpty()) {
+                continue;
+            }
+            if (station.canStartResend()) {
                 resendFile(station, station.files.remove());
                 readyStations.add(station);
+            } else {
+                waitingStations.add(station);
             }
         }
+        readyStations.addAll(waitingStations);
     }
 
     private void resendFile(Station station, SpoolFile file) {
@@ -118,17 +143,35 @@ final class ResendQueue {
             outcome = CompletableFuture.failedFuture(e);
         }
         station.runningCount++;
-        runningBytes += file.diskBytes();
+        Budget budget = station.budget;
+        budget.runningBytes += file.diskBytes();
         var _ = outcome.whenComplete((_, failure) -> {
-            int delayMillis = failure != null && isRetriable(failure) ? RETRY_DELAY_MILLIS : 0;
-            var _ = executor.schedule(() -> endResend(station, file, failure), delayMillis, TimeUnit.MILLISECONDS);
+            var _ = executor.schedule(
+                    () -> {
+                        budget.runningBytes -= file.diskBytes();
+                        endResend(station, file, failure);
+                    },
+                    isRetriable(failure) ? RETRY_DELAY_MILLIS : 0,
+                    TimeUnit.MILLISECONDS);
         });
     }
 
     private void endResend(Station station, SpoolFile file, @Nullable Throwable failure) {
         station.runningCount--;
-        runningBytes -= file.diskBytes();
-        onStoreEnded(file, failure);
-        startResends(station);
+        station.budget = isRetriable(failure) ? failingBudget : healthyBudget;
+        if (failure == null) {
+            deleteFile(file);
+        } else if (isRetriable(failure)) {
+            station.files.addLast(file);
+            if (System.nanoTime() - station.nextWarningNanos >= 0) {
+                station.nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
+                LOG.warn("The resend of {} has failed, and is repeated: {}", file.path(), failure.getMessage());
+            }
+        } else {
+            LOG.warn("The cluster refuses scans of an answered screen, so they are dropped: {}", failure.getMessage());
+            deleteFile(file);
+        }
+        readyStations.add(station);
+        startResends();
     }
 }

@@ -5,10 +5,12 @@ import io.shunt.api.Limits;
 import io.shunt.api.Scan;
 import io.shunt.api.ShuntException;
 import io.shunt.client.ShuntClient;
+import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,7 +24,7 @@ import java.util.function.Function;
 
 /**
  * Keeps on disk the scans of each screen that a gateway answers with {@code stored=false}, until the cluster has confirmed
- * them. They survive the end of the process. A reply waits for no {@code fsync}, so a power loss can take the newest.
+ * them. They survive the end of the process. A reply waits for no {@code fsync}, but one follows within a second.
  * Thread-safe.
  */
 public final class ScanSpool implements AutoCloseable {
@@ -33,35 +35,68 @@ public final class ScanSpool implements AutoCloseable {
     /** Bounds the heap of the screens that wait for a stalled disk. */
     private static final int MAX_UNWRITTEN_SCAN_COUNT = 10_000;
 
+    private static final int SYNC_INTERVAL_MILLIS = 250;
+    private static final int ADOPTION_INTERVAL_MILLIS = 1_000;
+
     private final SpoolDirectory directory;
     private final long maxBytes;
     private final ScheduledExecutorService writeExecutor = createExecutor("spool-write");
     private final ScheduledExecutorService resendExecutor = createExecutor("spool-resend");
+    private final ScheduledExecutorService syncExecutor = createExecutor("spool-sync");
     private final ResendQueue resends;
+    private final SpoolSyncer syncer;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger screenCount = new AtomicInteger();
     private final AtomicInteger unwrittenScanCount = new AtomicInteger();
 
-    ScanSpool(Path root, List<String> clusterKeys, long maxBytes, Function<List<Scan>, CompletableFuture<Void>> sender)
+    ScanSpool(
+            Path root,
+            List<String> clusterKeys,
+            long maxBytes,
+            Function<List<Scan>, CompletableFuture<Void>> sender,
+            SpoolSyncer.PathSync sync)
             throws IOException {
         this.maxBytes = maxBytes;
         directory = SpoolDirectory.open(root, clusterKeys);
         resends = new ResendQueue(resendExecutor, sender, file -> updateUsage(file, -1));
+        syncer = new SpoolSyncer(directory.path(), sync);
+        List<SpoolFile> files = new ArrayList<>();
         for (Path path : SpoolFile.listFiles(directory.path())) {
-            SpoolFile file = SpoolFile.open(path);
-            updateUsage(file, 1);
-            resendExecutor.execute(() -> resends.addFile(file));
+            files.add(SpoolFile.open(path));
         }
+        resendFiles(files);
+        var adopter = new SpoolAdopter(directory, clusterKeys, () -> sender.apply(List.of()), this::resendFiles);
+        adopter.adoptFiles();
+        var _ = resendExecutor.scheduleWithFixedDelay(
+                adopter::adoptFiles, ADOPTION_INTERVAL_MILLIS, ADOPTION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        // The entry of the directory in the root must be durable too.
+        syncer.addFile(root);
+        var _ = syncExecutor.scheduleWithFixedDelay(syncer::syncFiles, 0, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A killed gateway may not have synced {@code files}. */
+    private void resendFiles(List<SpoolFile> files) {
+        for (SpoolFile file : files) {
+            updateUsage(file, 1);
+            syncer.addFile(file.path());
+        }
+        resendExecutor.execute(() -> resends.addFiles(files));
     }
 
     /**
      * Opens a spool under {@code root}, and starts to resend the scans of stopped gateways.
      *
-     * @param clusterKeys lines of ASCII text that identify the cluster. Gateways with a key in common serve the same cluster
+     * @param clusterKeys lines of ASCII text that identify the cluster, of which the last identifies the token. Gateways with a key in
+     *     common serve the same cluster
      */
     public static ScanSpool open(Path root, List<String> clusterKeys, int maxMib, ShuntClient client)
             throws IOException {
-        return new ScanSpool(root, clusterKeys, (long) maxMib << 20, scans -> client.resend(scans, RESEND_TIMEOUT));
+        return new ScanSpool(
+                root,
+                clusterKeys,
+                (long) maxMib << 20,
+                scans -> client.resend(scans, RESEND_TIMEOUT),
+                DurableFiles::sync);
     }
 
     public Path getDirectory() {
@@ -107,7 +142,17 @@ public final class ScanSpool implements AutoCloseable {
         try {
             SpoolFile file = SpoolFile.create(directory.path(), scans, maxBytes - usedBytes.get());
             updateUsage(file, 1);
-            var _ = storeOutcome.whenCompleteAsync((_, failure) -> resends.onStoreEnded(file, failure), resendExecutor);
+            syncer.addFile(file.path());
+            // Only a resend tells whether a refusal is permanent.
+            var _ = storeOutcome.whenCompleteAsync(
+                    (_, failure) -> {
+                        if (failure == null) {
+                            resends.deleteFile(file);
+                        } else {
+                            resends.addFiles(List.of(file));
+                        }
+                    },
+                    resendExecutor);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         } finally {
@@ -127,6 +172,8 @@ public final class ScanSpool implements AutoCloseable {
         resendExecutor.shutdownNow();
         writeExecutor.close();
         resendExecutor.close();
+        syncExecutor.close();
+        syncer.syncFiles();
         try {
             directory.close();
         } catch (IOException e) {

@@ -14,82 +14,81 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One gateway's numbered, locked subdirectory of the spool's root. Gateways of several clusters can share a root, so each
- * subdirectory lists the keys that identify its cluster.
+ * One gateway's numbered, locked subdirectory of the spool's root. Gateways of several clusters and roles can share a root, so each
+ * subdirectory lists its gateway's keys: the coordinators' addresses, and last a hash of the token.
  */
 record SpoolDirectory(Path path, FileChannel lock) implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(SpoolDirectory.class);
     private static final String KEYS_FILE_NAME = "cluster";
 
-    /** Locks a subdirectory, and moves into it the files of each stopped gateway that had one of {@code clusterKeys}. */
+    /** How the gateway that wrote a directory relates to another. */
+    enum Owner {
+        SAME_TOKEN,
+        /** They have an address in common, or the directory has no keys. */
+        SAME_CLUSTER,
+        OTHER_CLUSTER
+    }
+
+    /** Locks the first subdirectory that is empty or has the scans of the same token. */
     static SpoolDirectory open(Path root, List<String> clusterKeys) throws IOException {
-        SpoolDirectory own = null;
-        for (int index = 0; own == null; index++) {
-            own = tryOpen(root.resolve(Integer.toString(index)), clusterKeys);
+        for (int index = 0; ; index++) {
+            SpoolDirectory directory = tryLock(root.resolve(Integer.toString(index)));
+            if (directory == null) {
+                continue;
+            }
+            if (directory.findOwner(clusterKeys) != Owner.SAME_TOKEN
+                    && !SpoolFile.listFiles(directory.path).isEmpty()) {
+                directory.close();
+                continue;
+            }
+            if (!Set.copyOf(clusterKeys).equals(Set.copyOf(directory.readClusterKeys()))) {
+                DurableFiles.replace(directory.path.resolve(KEYS_FILE_NAME), String.join("\n", clusterKeys) + "\n");
+            }
+            return directory;
         }
-        List<Path> siblings;
-        try (Stream<Path> paths = Files.list(root)) {
-            siblings = paths.filter(path -> path.getFileName().toString().matches("\\d+"))
+    }
+
+    /** Returns the other gateways' subdirectories. Closing a second channel of the own lock file would release the lock. */
+    List<Path> listSiblings() throws IOException {
+        try (Stream<Path> paths = Files.list(path.resolveSibling(""))) {
+            return paths.filter(sibling -> sibling.getFileName().toString().matches("\\d+") && !sibling.equals(path))
                     .toList();
         }
-        if (!clusterKeys.equals(own.readClusterKeys())) {
-            DurableFiles.replace(own.path.resolve(KEYS_FILE_NAME), String.join("\n", clusterKeys) + "\n");
-        }
-        for (Path sibling : siblings) {
-            // Closing a second channel of the own lock file would release the lock.
-            if (!sibling.equals(own.path)) {
-                own.adoptFiles(sibling, clusterKeys);
-            }
-        }
-        return own;
     }
 
-    private void adoptFiles(Path sibling, List<String> clusterKeys) throws IOException {
-        try (SpoolDirectory other = tryOpen(sibling, clusterKeys)) {
-            for (Path file : other == null ? List.<Path>of() : SpoolFile.listFiles(sibling)) {
-                Files.move(file, path.resolve(file.getFileName()));
-            }
-        }
-    }
-
-    /** Returns null if another gateway has locked {@code path}, or if it holds the scans of another cluster. */
-    private static @Nullable SpoolDirectory tryOpen(Path path, List<String> clusterKeys) throws IOException {
+    /** Returns null if another gateway has locked {@code path}. */
+    static @Nullable SpoolDirectory tryLock(Path path) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         var directory = new SpoolDirectory(path, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
-        if (directory.tryLock()) {
-            List<String> ownerKeys = directory.readClusterKeys();
-            if (ownerKeys == null
-                    || !Collections.disjoint(ownerKeys, clusterKeys)
-                    || SpoolFile.listFiles(path).isEmpty()) {
+        try {
+            if (directory.lock.tryLock() != null) {
                 return directory;
             }
-            LOG.warn(
-                    "{} holds unconfirmed scans for other coordinators and another token. To send them to this cluster, delete its file \"{}\" and restart",
-                    path,
-                    KEYS_FILE_NAME);
+        } catch (OverlappingFileLockException _) {
+            // A spool of this process has it.
         }
         directory.close();
         return null;
     }
 
-    private boolean tryLock() throws IOException {
-        try {
-            return lock.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            return false;
+    Owner findOwner(List<String> clusterKeys) throws IOException {
+        List<String> ownerKeys = readClusterKeys();
+        if (ownerKeys.contains(clusterKeys.getLast())) {
+            return Owner.SAME_TOKEN;
         }
+        return ownerKeys.isEmpty() || !Collections.disjoint(ownerKeys, clusterKeys)
+                ? Owner.SAME_CLUSTER
+                : Owner.OTHER_CLUSTER;
     }
 
-    private @Nullable List<String> readClusterKeys() throws IOException {
+    private List<String> readClusterKeys() throws IOException {
         Path file = path.resolve(KEYS_FILE_NAME);
-        return Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : null;
+        return Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
     }
 
     @Override

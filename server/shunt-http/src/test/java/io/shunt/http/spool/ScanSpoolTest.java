@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,9 @@ class ScanSpoolTest {
     private record Resend(List<Scan> scans, CompletableFuture<Void> outcome) {}
 
     private final BlockingQueue<Resend> resends = new LinkedBlockingQueue<>();
+
+    private final BlockingQueue<Path> syncedPaths = new LinkedBlockingQueue<>();
+    private final Semaphore tokenChecks = new Semaphore(0);
 
     @TempDir
     private Path root;
@@ -68,7 +73,9 @@ class ScanSpoolTest {
                     .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
                     .hasMessageContaining("the spool is full");
 
-            outcome.completeExceptionally(new ShuntException(ErrorCode.OUTSIDE_RETENTION, "expired"));
+            var refusal = new ShuntException(ErrorCode.OUTSIDE_RETENTION, "expired");
+            outcome.completeExceptionally(refusal);
+            resends.take().outcome().completeExceptionally(refusal);
             waitUntilEmpty(spool);
             addScreen(spool, "intake-1", new CompletableFuture<>());
             assertThat(SpoolFile.listFiles(spool.getDirectory())).hasSize(1);
@@ -107,7 +114,7 @@ class ScanSpoolTest {
 
     @Test
     void adoptsOnlyTheFilesOfStoppedGatewaysOfItsCluster() throws Exception {
-        try (ScanSpool running = openSpool(10, "address")) {
+        try (ScanSpool running = openSpool(10, "address", "analyst")) {
             try (ScanSpool foreign = openSpool(10, "other address", "other token");
                     ScanSpool first = openSpool(10, "address", "old token");
                     ScanSpool second = openSpool(10, "old address", "token")) {
@@ -118,10 +125,79 @@ class ScanSpoolTest {
             }
 
             try (ScanSpool spool = openSpool(10, "address", "token")) {
-                assertThat(spool.getScreenCount()).isEqualTo(2);
                 assertThat(List.of(resends.take().scans(), resends.take().scans()))
                         .containsExactlyInAnyOrderElementsOf(List.of(createScans("first"), createScans("second")));
+                assertThat(spool.getScreenCount()).isEqualTo(2);
             }
+        }
+    }
+
+    @Test
+    void leavesTheFilesOfAnotherTokenUnlessItsOwnCanStore() throws Exception {
+        try (ScanSpool stopped = openSpool(10, "address", "controller")) {
+            addScreen(stopped, "intake-0", new CompletableFuture<>());
+        }
+
+        try (ScanSpool analyst = openSpool(10, "address", "analyst")) {
+            tokenChecks.acquire(2);
+            assertThat(analyst.getScreenCount()).isZero();
+            try (ScanSpool _ = openSpool(10, "address", "controller")) {
+                assertThat(resends.take().scans()).isEqualTo(createScans("intake-0"));
+            }
+        }
+    }
+
+    @Test
+    void adoptsTheFilesOfAGatewayThatStopsLater() throws Exception {
+        ScanSpool predecessor = openSpool(10, "a");
+        addScreen(predecessor, "intake-0", new CompletableFuture<>());
+
+        try (ScanSpool _ = openSpool(10, "a")) {
+            predecessor.close();
+
+            assertThat(resends.take().scans()).isEqualTo(createScans("intake-0"));
+        }
+    }
+
+    @Test
+    void resendsOtherStationsWhileOneHoldsTheWholeBudget() throws Exception {
+        List<Scan> largeScreen = Collections.nCopies(
+                9_000,
+                Scan.builder("intake-0", "1", Instant.EPOCH, "P")
+                        .description("x".repeat(1_000))
+                        .build());
+        try (ScanSpool spool = openSpool(10_000, "a")) {
+            spool.addScans(largeScreen, createFailedOutcome(), System.nanoTime() + TimeUnit.MINUTES.toNanos(1))
+                    .join();
+            assertThat(resends.take().scans()).hasSameSizeAs(largeScreen);
+
+            for (int count = 0; count < 3; count++) {
+                addScreen(spool, "intake-1", createFailedOutcome());
+                Resend resend = resends.take();
+                assertThat(resend.scans()).isEqualTo(createScans("intake-1"));
+                resend.outcome().complete(null);
+            }
+        }
+    }
+
+    @Test
+    void syncsANewFileAndThenItsDirectory() throws Exception {
+        try (ScanSpool spool = openSpool(10, "a")) {
+            addScreen(spool, "intake-0", new CompletableFuture<>());
+
+            for (Path expected :
+                    List.of(SpoolFile.listFiles(spool.getDirectory()).getFirst(), spool.getDirectory())) {
+                assertThat(Stream.generate(this::takeSyncedPath).anyMatch(expected::equals))
+                        .isTrue();
+            }
+        }
+    }
+
+    private Path takeSyncedPath() {
+        try {
+            return syncedPaths.take();
+        } catch (InterruptedException e) {
+            throw new AssertionError("no further path was synced", e);
         }
     }
 
@@ -144,11 +220,22 @@ class ScanSpoolTest {
     }
 
     private ScanSpool openSpool(int maxFileCount, String... clusterKeys) throws IOException {
-        return new ScanSpool(root, List.of(clusterKeys), (long) maxFileCount * FILE_BYTES, scans -> {
-            var resend = new Resend(scans, new CompletableFuture<>());
-            resends.add(resend);
-            return resend.outcome();
-        });
+        return new ScanSpool(
+                root,
+                List.of(clusterKeys),
+                (long) maxFileCount * FILE_BYTES,
+                scans -> {
+                    if (scans.isEmpty()) {
+                        tokenChecks.release();
+                        return clusterKeys[clusterKeys.length - 1].equals("analyst")
+                                ? createFailedOutcome()
+                                : CompletableFuture.allOf();
+                    }
+                    var resend = new Resend(scans, new CompletableFuture<>());
+                    resends.add(resend);
+                    return resend.outcome();
+                },
+                syncedPaths::add);
     }
 
     private static void addScreen(ScanSpool spool, String station, CompletableFuture<Void> storeOutcome) {

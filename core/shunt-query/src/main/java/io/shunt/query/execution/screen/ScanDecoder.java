@@ -85,9 +85,13 @@ final class ScanDecoder {
         return scans;
     }
 
+    static boolean isStationOpen(Topology topology, EncodedScan scan) {
+        return topology.findGroup(scan.station()) != null && !topology.isStationClosed(scan.station());
+    }
+
     boolean hasOnlyOpenStationsOf(Topology topology) {
         for (EncodedScan scan : scans) {
-            if (topology.findGroup(scan.station()) == null || topology.isStationClosed(scan.station())) {
+            if (!isStationOpen(topology, scan)) {
                 return false;
             }
         }

@@ -1,8 +1,13 @@
 package io.shunt.query.execution.screen;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
+import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Cancellable;
@@ -17,10 +22,18 @@ import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.PageScheduler;
 import io.shunt.query.execution.QueryTracker;
 import io.shunt.query.execution.pipeline.PipelineFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request to store scans without screening them. A refused one stores none of them. */
+/** A request to store scans without screening them. A refused one stores none of them, unless it is a resend. */
 public final class StoreExecution {
+    /** It covers any wrong time zone. A scan that is dated further ahead would stay in a gateway's spool for too long. */
+    private static final Duration MAX_SCANNER_LEAD = Duration.ofDays(1);
+
     private final ClientRequest request;
     private final EventLoop loop;
     private final PageScheduler pageScheduler;
@@ -81,6 +94,8 @@ public final class StoreExecution {
             Failure stationRefusal = decoder.findStationRefusal(pin.topology());
             if (stationRefusal == null) {
                 write();
+            } else if (isResend()) {
+                writeOpenStations(pin.topology(), stationRefusal);
             } else {
                 end(stationRefusal);
             }
@@ -93,20 +108,58 @@ public final class StoreExecution {
         });
     }
 
+    private boolean isResend() {
+        return request.message().getStore().getSkipsScansOutsideRetention();
+    }
+
+    /** The other stations may be opened or added, so their scans are refused for good only once they have expired. */
+    private void writeOpenStations(Topology topology, Failure stationRefusal) {
+        Map<Boolean, List<EncodedScan>> scansByIsOpen =
+                decoder.getScans().stream().collect(partitioningBy(scan -> ScanDecoder.isStationOpen(topology, scan)));
+        Instant retainedFrom =
+                Instant.ofEpochMilli(loop.wallTimeMillis() - topology.getState().getRetentionMillis());
+        boolean haveExpired = requireNonNull(scansByIsOpen.get(false)).stream()
+                .allMatch(scan -> scan.scannedAt().isBefore(retainedFrom));
+        Failure refusal = haveExpired
+                ? Failures.create(
+                        ErrorCode.OUTSIDE_RETENTION,
+                        "%s, and its scans precede the retention, which starts at %s"
+                                .formatted(stationRefusal.getMessage(), retainedFrom))
+                : stationRefusal;
+        write(
+                requireNonNull(scansByIsOpen.get(true)),
+                failure -> end(failure == null || isOutsideRetention(failure) ? refusal : failure));
+    }
+
     private void write() {
+        write(decoder.getScans(), this::end);
+    }
+
+    private void write(List<EncodedScan> scans, Consumer<@Nullable Failure> onOutcome) {
         long timeoutNanos = request.deadlineNanos() - loop.nanoTime();
         batcher.addStores(1);
         batcher.scheduleWrite(request.getTimeoutNanos(), loop.nanoTime());
-        if (request.message().getStore().getSkipsScansOutsideRetention()) {
-            batcher.getWriter().writeWithinRetention(decoder.getScans(), timeoutNanos, this::onWriteEnded);
+        Consumer<@Nullable Failure> onWriteEnded = failure -> {
+            batcher.addStores(-1);
+            onOutcome.accept(failure);
+        };
+        if (isResend()) {
+            batcher.getWriter().writeWithinRetention(scans, timeoutNanos, onWriteEnded);
         } else {
-            batcher.getWriter().write(decoder.getScans(), timeoutNanos, this::onWriteEnded);
+            batcher.getWriter().write(scans, timeoutNanos, onWriteEnded);
         }
     }
 
-    private void onWriteEnded(@Nullable Failure failure) {
-        batcher.addStores(-1);
-        end(failure);
+    private static boolean isOutsideRetention(Failure failure) {
+        return Failures.decodeCode(failure) == ErrorCode.OUTSIDE_RETENTION;
+    }
+
+    private boolean hasFutureScan() {
+        Instant now = Instant.ofEpochMilli(loop.wallTimeMillis());
+        Instant limit = now.plus(MAX_SCANNER_LEAD);
+        return decoder.getScans().stream()
+                .map(EncodedScan::scannedAt)
+                .anyMatch(time -> time.isAfter(now) && time.isBefore(limit));
     }
 
     private void runStep(Runnable step) {
@@ -119,6 +172,10 @@ public final class StoreExecution {
 
     private void end(@Nullable Failure failure) {
         memory.release();
+        if (failure != null && isResend() && isOutsideRetention(failure) && hasFutureScan()) {
+            request.respond(Response.newBuilder().setFailure(failure.toBuilder().setNamesFutureScan(true)));
+            return;
+        }
         request.respond(
                 failure == null
                         ? Response.newBuilder().setStored(true)
