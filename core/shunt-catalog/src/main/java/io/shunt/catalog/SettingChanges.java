@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Changes the {@linkplain ClusterSetting settings} of a topology. A refusal is a {@link ShuntException}. */
-final class SettingChanges {
+public final class SettingChanges {
     private static final int MAX_PREVIOUS_VALUE_COUNT = 32;
 
     /** The time for an increase to reach the intake nodes of release 0.5.0, which purge by the previous retention until then. */
@@ -42,6 +42,26 @@ final class SettingChanges {
                     "retention_s=%s shortens the retention, which deletes older scans; confirm with --allow-data-loss, or allow_data_loss in the APIs"
                             .formatted(ClusterSetting.RETENTION.formatValue(topology)));
         }
+    }
+
+    /**
+     * Returns {@code next} with the backup's value of each setting that the cluster file supplies, if {@code next} has one that the backup's
+     * catalog had replaced. The retention never falls.
+     */
+    public static ClusterState restoreSettings(
+            ClusterState previous, ClusterState next, ClusterState backup, long wallTimeMillis) {
+        ClusterState.Builder topology = next.toBuilder();
+        for (ClusterSetting setting : List.of(ClusterSetting.RETENTION, ClusterSetting.REPAIR_AFTER)) {
+            boolean losesScans =
+                    setting == ClusterSetting.RETENTION && backup.getRetentionMillis() < next.getRetentionMillis();
+            if (!losesScans && backup.getPreviousSettingsList().contains(setting.encodeValue(next))) {
+                backup.getPreviousSettingsList().stream()
+                        .filter(value -> value.getKey().equals(setting.getKey()))
+                        .forEach(value -> recordPreviousValue(topology, value));
+                setting.setValue(topology, setting.formatValue(backup));
+            }
+        }
+        return recordRetentionIncrease(previous, topology.build(), wallTimeMillis);
     }
 
     /** Keeps a setting's first value, which an unedited cluster file has, and its newest ones. */

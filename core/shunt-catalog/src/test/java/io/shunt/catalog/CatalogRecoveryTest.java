@@ -12,7 +12,9 @@ import io.shunt.api.Verdict;
 import io.shunt.catalog.backup.BackupSummaries;
 import io.shunt.catalog.backup.Backups;
 import io.shunt.catalog.distribution.RuleSubscription;
+import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
@@ -36,6 +38,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RecoveryResult;
 import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.SetDraining;
+import io.shunt.protocol.wire.SetStationClosed;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionDelta;
@@ -44,11 +47,14 @@ import io.shunt.protocol.wire.WitnessRecord;
 import io.shunt.rules.DeltaIndex;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedNode;
+import io.shunt.testkit.VirtualScheduler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -385,6 +391,51 @@ class CatalogRecoveryTest {
 
         assertThat(response.getFailure().getMessage())
                 .matches(hasUsedTheirNumbers ? ".*has used version=1003 for other rules.*" : "");
+    }
+
+    @Test
+    void restoreAfterTheLossOfEveryDiskReportsTheLostScansAndKeepsTheSettings() {
+        call(ProposalFixture.createSetting("retention_s", "86400").toBuilder());
+        call(ProposalFixture.createSetting("repair_after_s", "7").toBuilder());
+        cluster.readyGroupIdsByNodeId.putAll(
+                Map.of("intake-0", Set.of(0), "intake-1", Set.of(0), "intake-2", Set.of(0)));
+        cluster.runUntil(() -> cluster.topologyById.get("rule-0").getState().getStartedGroupIdsCount() > 0);
+        backup = readBackup();
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(ClusterSetting.formatValues(pinTopology()))
+                .containsEntry("retention_s", "86400")
+                .containsEntry("repair_after_s", "7");
+        assertThat(pinTopology().getLineage().getStationsLostAtMillis()).isPositive();
+    }
+
+    @Test
+    void restoreWithAFloorKeepsTheStationsOfTheWitnesses() {
+        call(CatalogRequest.newBuilder()
+                .setSetStationClosed(
+                        SetStationClosed.newBuilder().setStation("intake-1").setClosed(true)));
+        backup = readBackup();
+        call(CatalogRequest.newBuilder()
+                .setSetStationClosed(SetStationClosed.newBuilder().setStation("intake-1")));
+        loseCatalog(List.of());
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        assertThat(pinTopology().getClosedStationsList()).isEmpty();
+        assertThat(pinTopology().getLineage().getStationsLostAtMillis()).isZero();
+    }
+
+    @Test
+    void secondForcedRecoveryDoesNotDescendFromABackupThatItNeverHad() {
+        ClusterState.Builder recovered =
+                ClusterState.newBuilder().setCatalogId(7).setEpoch(VirtualScheduler.START_EPOCH_MILLIS);
+        Lineages.continueLineage(recovered, recovered.build(), 0);
+
+        assertThat(recovered.getLineage().getHighestEpoch()).isGreaterThan(lostTopology.getEpoch());
+        assertThat(Lineages.descendsFrom(recovered.build(), lostTopology)).isFalse();
     }
 
     @Test

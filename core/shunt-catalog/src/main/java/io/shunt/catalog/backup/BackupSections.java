@@ -3,6 +3,7 @@ package io.shunt.catalog.backup;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.audit.AuditLog;
 import io.shunt.catalog.proposal.Proposals;
+import io.shunt.catalog.recovery.Lineages;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
@@ -49,7 +50,7 @@ public final class BackupSections {
     /** Returns {@code state}'s topology with the backup's setting and the restored proposals, unless surviving nodes know later ones. */
     static ClusterState restoreApprovalState(CatalogState state, ClusterState backup) {
         ClusterState current = state.topology();
-        if (current.getLineage().getHighestEpoch() >= backup.getEpoch()) {
+        if (Lineages.descendsFrom(current, backup)) {
             return current;
         }
         return current.toBuilder()

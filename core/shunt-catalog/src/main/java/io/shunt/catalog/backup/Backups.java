@@ -3,6 +3,7 @@ package io.shunt.catalog.backup;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.SettingChanges;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.HistoryLimits;
@@ -283,10 +284,13 @@ public final class Backups {
             RestoreOptions options,
             long wallTimeMillis) {
         CatalogLineage lineage = current.getLineage();
+        boolean isBackupKnown = Lineages.descendsFrom(current, backup);
         if (hasSurvivors(current, backup.getEpoch(), backupVersion)
                 && options.equals(RestoreOptions.getDefaultInstance())) {
             // A new epoch makes the replicas announce the version at once.
-            return current.toBuilder().setEpoch(current.getEpoch() + 1).build();
+            ClusterState next =
+                    current.toBuilder().setEpoch(current.getEpoch() + 1).build();
+            return isBackupKnown ? next : SettingChanges.restoreSettings(current, next, backup, wallTimeMillis);
         }
         if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
             throw createMissingFloorError();
@@ -298,19 +302,25 @@ public final class Backups {
         if (lineage.getAwaitsRestore()) {
             topology.setRetentionMillis(backup.getRetentionMillis());
         }
-        if (!retiresStations(current, backup)) {
+        if (!isBackupKnown && !retiresStations(current, backup)) {
             restoreStations(topology, backup);
         }
         Lineages.continueLineage(topology, backup, floor);
-        if (retiresStations(current, backup)) {
-            // The cluster file may only be out of date, and an omitted station may still have scans.
+        // The cluster file may only be out of date, and an omitted station may still have scans. Without any record,
+        // every disk is new.
+        boolean hasLostDisks =
+                lineage.getHighestEpoch() == 0 && !lineage.getAwaitsRestore() && backup.getStartedGroupIdsCount() > 0;
+        if (hasLostDisks || retiresStations(current, backup)) {
             topology.getLineageBuilder().setStationsLostAtMillis(wallTimeMillis);
         }
-        return TopologyChanges.apply(
+        ClusterState next = TopologyChanges.apply(
                 topology.build(),
                 CatalogRequest.newBuilder()
                         .setCreateToken(options.getNewToken())
                         .build());
+        return isBackupKnown || lineage.getAwaitsRestore()
+                ? next
+                : SettingChanges.restoreSettings(current, next, backup, wallTimeMillis);
     }
 
     /**

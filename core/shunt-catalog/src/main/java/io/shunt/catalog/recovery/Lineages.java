@@ -33,6 +33,15 @@ public final class Lineages {
         return originalId == 0 ? topology.getCatalogId() : originalId;
     }
 
+    /**
+     * Returns whether the recovered catalog {@code current} has taken over {@code backup}'s topology or a later one. The epochs alone do not
+     * tell, because a forced recovery takes its own from the clock.
+     */
+    public static boolean descendsFrom(ClusterState current, ClusterState backup) {
+        return getOriginalCatalogId(current) == getOriginalCatalogId(backup)
+                && current.getLineage().getHighestEpoch() >= backup.getEpoch();
+    }
+
     /** Makes {@code topology} continue the catalog that had reached {@code lostTopology} and {@code highestVersion}. */
     public static void continueLineage(ClusterState.Builder topology, ClusterState lostTopology, long highestVersion) {
         CatalogLineage current = topology.getLineage();
