@@ -24,6 +24,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLParser;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** A cluster file in YAML. Its secrets are in the directory {@code secrets} beside it. */
@@ -46,9 +47,7 @@ public record ClusterFile(Path path, ClusterConfig config) {
     /** Reads and validates a file. The message of the exception names the field that is wrong. */
     public static ClusterFile read(Path path) throws IOException {
         try {
-            if (!(MAPPER.readTree(Files.readString(path)) instanceof ObjectNode document)) {
-                throw new IOException(path + ": expected a YAML mapping");
-            }
+            ObjectNode document = readDocument(path, path.toString());
             // Up to 0.3.0, each first start granted them, even if they had been revoked.
             document.remove("tokens");
             addDefaults(document);
@@ -62,14 +61,33 @@ public record ClusterFile(Path path, ClusterConfig config) {
     /** Reads {@code scorers} from a YAML file, such as a cluster file, and ignores its other fields. Errors begin with {@code displayName}. */
     public static List<ScorerConfig> readScorers(Path path, String displayName) throws IOException {
         try {
-            if (!(MAPPER.readTree(Files.readString(path)) instanceof ObjectNode document)) {
-                throw new IOException(displayName + ": expected a YAML mapping");
-            }
+            ObjectNode document = readDocument(path, displayName);
             return MAPPER.treeToValue(document.retain("scorers"), ScorerList.class)
                     .scorers();
         } catch (JacksonException e) {
             throw new IOException(displayName + ": " + describeError(e), e);
         }
+    }
+
+    /** The parser would replace an alias by its anchor's name, which passes for any string. */
+    private static ObjectNode readDocument(Path path, String displayName) throws IOException {
+        String text = Files.readString(path);
+        try (var parser = (YAMLParser) MAPPER.createParser(text)) {
+            while (parser.nextToken() != null) {
+                if (parser.isCurrentAlias()) {
+                    throw new IOException(
+                            "%s: line %d has the YAML alias *%s, which is not supported; write its value out"
+                                    .formatted(
+                                            displayName,
+                                            parser.currentTokenLocation().getLineNr(),
+                                            parser.getString()));
+                }
+            }
+        }
+        if (!(MAPPER.readTree(text) instanceof ObjectNode document)) {
+            throw new IOException(displayName + ": expected a YAML mapping");
+        }
+        return document;
     }
 
     record ScorerList(List<ScorerConfig> scorers) {

@@ -124,6 +124,17 @@ class ClusterFileTest {
                 .config();
     }
 
+    @Test
+    void refusesAnAliasThatWouldPassForAString() throws IOException {
+        Path file = Files.writeString(directory.resolve("scorers.yaml"), """
+                limits: &limits {max: "5"}
+                scorers: [{name: risk, class_name: Model, settings: {<<: *limits}}]
+                """);
+
+        assertThatThrownBy(() -> ClusterFile.readScorers(file, "file"))
+                .hasMessageContaining("line 2 has the YAML alias *limits");
+    }
+
     /** After a rollback, 0.4.0 refuses any field that a command of this release has added to the file. */
     @Test
     void rewritesFileOfRelease040Unchanged() throws Exception {
