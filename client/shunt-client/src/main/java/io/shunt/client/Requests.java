@@ -8,6 +8,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.OnScoreError;
 import io.shunt.api.RecallRequest;
+import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
@@ -90,8 +91,10 @@ final class Requests {
                 .setIgnoresScorerChange(request.ignoresScorerChange())
                 .setSkipsExpiredRows(request.from() == null);
         if (request.proposal() != null) {
-            if (request.proposal().replaceAll()) {
-                throw ShuntException.invalidArgument("proposal has replaceAll=true, expected upserts and deletions");
+            if (!(request.proposal().kind() instanceof RuleChange.Edit)) {
+                throw ShuntException.invalidArgument(
+                        "proposal has kind=%s, expected upserts and deletions; previewRuleChange returns those of any change"
+                                .formatted(request.proposal().kind()));
             }
             recall.setProposal(CatalogCodec.encodeChange(request.proposal()).getPayload());
         }

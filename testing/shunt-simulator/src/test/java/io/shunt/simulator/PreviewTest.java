@@ -1,6 +1,7 @@
 package io.shunt.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -55,6 +56,16 @@ class PreviewTest {
                 assertThat(preview.rows()).isEmpty();
             }
             simulation.await(change);
+        }
+    }
+
+    @Test
+    void refusesAChangeWhoseRulesItDoesNotHave() {
+        for (RuleChange change : List.of(RuleChange.revertVersion(1), RuleChange.rollBackToVersion(1))) {
+            var request = new RecallRequest(1, null, null, null, TIMEOUT, false, false, OnScoreError.FAIL, change);
+
+            assertThatThrownBy(() -> simulation.await(reviewer.recall(request)))
+                    .hasMessageContaining("previewRuleChange");
         }
     }
 
