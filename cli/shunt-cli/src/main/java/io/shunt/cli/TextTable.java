@@ -43,6 +43,7 @@ public final class TextTable {
     }
 
     /** Returns {@code lines}, escaped if standard output is a terminal. A file must keep every character. */
+    @SuppressWarnings("SystemConsoleNull") // It is null again from JDK 25 on.
     public static byte[] escapeForTerminal(byte[] lines) {
         Console console = System.console();
         return console == null || !console.isTerminal()
