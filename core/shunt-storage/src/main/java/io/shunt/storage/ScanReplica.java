@@ -229,10 +229,14 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             checkStoredGroups();
         }
         stationCheck.updateReplicas(topology);
-        rollbackDetector.setCoordinatorIds(topology.getLoops().stream()
+        List<String> coordinatorIds = topology.getLoops().stream()
                 .filter(loop -> loop.getRole() == NodeRole.COORDINATOR)
                 .map(Member::getId)
-                .toList());
+                .toList();
+        rollbackDetector.setCoordinatorIds(coordinatorIds);
+        Set<String> peerIds = new HashSet<>(coordinatorIds);
+        replicaByGroupId.values().forEach(replica -> peerIds.addAll(GroupChanges.listParticipants(replica.group)));
+        store.clocks.retainNodes(peerIds);
         rollbackDetector.setWitnessIds(topology.getMembers(NodeRole.CATALOG).stream()
                 .map(Member::getId)
                 .toList());

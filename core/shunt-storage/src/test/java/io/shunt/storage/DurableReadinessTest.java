@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,11 +27,11 @@ class DurableReadinessTest {
     private TestCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void restartTrustsNoPageWhoseWriteBackHasFailed(boolean failsAfterRestart) {
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void restartTrustsNoPageWhoseWriteBackHasFailed(boolean failsAfterRestart, boolean uncachedReadFails) {
         startCluster(1);
         keys.addAll(cluster.store(cluster.createScans(LARGE_SCAN_COUNT)));
-        recoverWithFailedWriteBack(0, failsAfterRestart);
+        recoverWithFailedWriteBack(0, failsAfterRestart, uncachedReadFails);
 
         loseAllButDeviceOf(0, new SplittableRandom(1));
 
@@ -67,7 +68,7 @@ class DurableReadinessTest {
             int index = random.nextInt(2);
             MemoryDisk disk = cluster.get(index).disk;
             switch (random.nextInt(4)) {
-                case 0 -> recoverWithFailedWriteBack(index, random.nextBoolean());
+                case 0 -> recoverWithFailedWriteBack(index, random.nextBoolean(), random.nextBoolean());
                 case 1 -> {
                     cluster.runFor(Duration.ofSeconds(32));
                     deleteFiles(disk, random.nextBoolean() ? ".*" : "journal|.*segment");
@@ -100,14 +101,16 @@ class DurableReadinessTest {
         cluster.setRetention(Duration.ofMinutes(20));
     }
 
-    private void recoverWithFailedWriteBack(int index, boolean failsAfterRestart) {
+    private void recoverWithFailedWriteBack(int index, boolean failsAfterRestart, boolean uncachedReadFails) {
         Intake intake = cluster.restart(index, new MemoryDisk());
         intake.writeBackFails = true;
         cluster.runFor(Duration.ofSeconds(3));
         Intake restarted = cluster.restart(index, intake.disk);
         restarted.writeBackFails = failsAfterRestart;
+        restarted.uncachedReadFails = uncachedReadFails;
         cluster.runFor(Duration.ofSeconds(3));
         restarted.writeBackFails = false;
+        restarted.uncachedReadFails = false;
         cluster.waitUntilAllReady();
     }
 

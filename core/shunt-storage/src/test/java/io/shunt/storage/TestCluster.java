@@ -74,6 +74,7 @@ final class TestCluster {
         long remainingSyncCount = Long.MAX_VALUE;
 
         boolean nextReadFails;
+        boolean uncachedReadFails;
         String unreadableFilePattern = "";
         String unwritableFileName = "";
         String undeletableFileName = "";
@@ -140,6 +141,9 @@ final class TestCluster {
             @Override
             public byte[] readUncached(String name, int length) throws IOException {
                 checkReadable(name);
+                if (uncachedReadFails) {
+                    throw new IOException("Input/output error");
+                }
                 return disk.readUncached(name, length);
             }
 

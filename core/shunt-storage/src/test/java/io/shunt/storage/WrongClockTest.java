@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.wire.ScanRange;
+import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.retention.RetentionWindow;
 import io.shunt.storage.store.Segment;
 import io.shunt.storage.store.StateFiles;
@@ -161,6 +162,45 @@ class WrongClockTest {
         cluster.get(0).node.getLoop().stepWallClock(-cluster.clockOffsetMillis);
         assertThat(cluster.read(0, range).status).isEqualTo(OUTSIDE_RETENTION);
         assertThat(cluster.readUnexpiredRows(0).status).isEqualTo(COMPLETE);
+    }
+
+    @Test
+    void formerPeersClockDelaysNoLoweringOfTheWatermark() {
+        startCluster(2, 2);
+        Duration error = Duration.ofDays(1);
+        setSiteError(error, true);
+        cluster.store(List.of(cluster.createScan(0, cluster.getTime().plus(error))));
+        cluster.runFor(RETENTION.plusSeconds(10));
+        for (int index : List.of(2, 3)) {
+            cluster.addSpareNode(index);
+            cluster.startChange(2, 0, index);
+            cluster.announceTopology();
+            cluster.waitUntilAllReady();
+        }
+
+        setSiteError(Duration.ZERO, false);
+
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        cluster.waitUntil(cluster.get(0)::isReady);
+        assertThat(cluster.readUnexpiredRows(0).keys).isEqualTo(keys);
+    }
+
+    @Test
+    void lossThatExpiresOnAFastClockDropsNoNewScan() {
+        startCluster(2, 2);
+        cluster.store(cluster.createScans(1));
+        cluster.restart(1, new MemoryDisk());
+        cluster.clockOffsetMillis = 100_000;
+        cluster.restart(0, new MemoryDisk());
+        cluster.runFor(RETENTION.plusMillis(RetentionWindow.MAX_FUTURE_MILLIS).minusSeconds(10));
+        List<RowKey> keys = cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofSeconds(9));
+        Instant expiredBefore = cluster.getTime().minus(RETENTION).plusSeconds(5);
+
+        cluster.waitUntilAllReady();
+
+        assertThat(cluster.get(0).getMetric("storage_watermark_seconds")).isBetween(1L, expiredBefore.getEpochSecond());
+        assertThat(cluster.readUnexpiredRows(0).keys).isEqualTo(keys);
     }
 
     private void startCluster(int replicaCount, int writeQuorum) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.shunt.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** The wall clocks of other nodes, as their latest messages reported them. A delayed message makes a clock seem slow. */
 public final class PeerClocks {
@@ -18,6 +19,11 @@ public final class PeerClocks {
 
     public void recordTime(String nodeId, long wallTimeMillis) {
         offsetMillisByNodeId.put(nodeId, wallTimeMillis - NANOSECONDS.toMillis(loop.nanoTime()));
+    }
+
+    /** Forgets every other node, whose last report would otherwise outlast a correction of the clocks. */
+    public void retainNodes(Set<String> nodeIds) {
+        offsetMillisByNodeId.keySet().retainAll(nodeIds);
     }
 
     /** Returns the latest time that over half of the clocks have reached, or 0 if none is known. */

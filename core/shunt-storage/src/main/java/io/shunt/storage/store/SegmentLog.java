@@ -149,7 +149,10 @@ final class SegmentLog {
             rewritePages(fileName, pageByOffset);
         } catch (IOException exception) {
             LOG.error("Cannot write the last commit of segment {}; ignoring that commit", fileName, exception);
-            overlayDisk.setOverlay(fileName, disk.readUncached(fileName, ScanStore.MAX_SEGMENT_BYTES));
+            byte[] content = disk.read(fileName, 0, ScanStore.MAX_SEGMENT_BYTES);
+            pageByOffset.forEach((offset, page) ->
+                    Arrays.fill(content, Math.max(offset, committedLength), offset + page.length, (byte) 0));
+            overlayDisk.setOverlay(fileName, content);
             needsReplay = true;
         }
     }
@@ -165,7 +168,7 @@ final class SegmentLog {
             if (fileLength <= committedLength) {
                 return pageByOffset;
             }
-            byte[] stored = Arrays.copyOf(disk.readUncached(fileName, fileLength), fileLength);
+            byte[] stored = readDeviceContent(fileName, fileLength);
             for (int offset = committedLength - committedLength % Disk.PAGE_BYTES;
                     offset < fileLength;
                     offset += Disk.PAGE_BYTES) {
@@ -176,9 +179,19 @@ final class SegmentLog {
             }
         } catch (IOException exception) {
             // The load or the scrubber records the segment as damaged if the error lasts.
-            LOG.error("Cannot compare segment {} with its cached pages", fileName, exception);
+            LOG.error("Cannot read the end of segment {}", fileName, exception);
         }
         return pageByOffset;
+    }
+
+    /** A direct read of a page whose write-back has failed can fail too. The device then counts as having only the commits. */
+    private byte[] readDeviceContent(String fileName, int fileLength) throws IOException {
+        try {
+            return Arrays.copyOf(disk.readUncached(fileName, fileLength), fileLength);
+        } catch (IOException exception) {
+            LOG.error("Cannot read segment {} from the device; writing its end again", fileName, exception);
+            return Arrays.copyOf(disk.read(fileName, 0, committedLength), fileLength);
+        }
     }
 
     private void rewritePages(String fileName, Map<Integer, byte[]> pageByOffset) throws IOException {
