@@ -100,6 +100,14 @@ tests:
       - {eval_time: 12m, expr: *firing}
       - {eval_time: 22m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntProposalOverdue"}', value: 1}]}
 
+  - name: A revoked token's proposal pages until it is approved or rejected
+    interval: 1m
+    input_series:
+      - {series: 'shunt_proposals_held{node="catalog-0"}', values: 0x4 1x4 0x4}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntProposalHeld"}', value: 1}]}
+      - {eval_time: 12m, expr: *firing}
+
   - name: An expiring token raises an alert, and so does the end of approval, for a day
     interval: 1m
     input_series:

@@ -161,6 +161,12 @@ groups:
         annotations:
           summary: "{{ $value }} approved rule changes will not be applied, because they conflict. Run shunt rules proposals."
 
+      - alert: ShuntProposalHeld
+        expr: max(shunt_proposals_held) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} rule changes wait for a new approval, because a token was revoked. Run shunt rules proposals."
+
       - alert: ShuntProposalOverdue
         expr: max(shunt_proposals_overdue) > 0
         for: 2m

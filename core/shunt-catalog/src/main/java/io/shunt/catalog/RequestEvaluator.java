@@ -17,7 +17,9 @@ import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.proposal.ProposalEvaluator;
+import io.shunt.catalog.proposal.ProposalRepairs;
 import io.shunt.catalog.proposal.ProposalViews;
+import io.shunt.catalog.proposal.Proposals;
 import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.Topology;
@@ -185,7 +187,7 @@ final class RequestEvaluator {
             case ProposalEvaluator.Finished(ProposalRecord proposal) ->
                 respond(CatalogResponse.newBuilder()
                         .setVersion(proposal.getVersion())
-                        .setProposal(proposal.toBuilder().clearDelta()));
+                        .setProposal(Proposals.removeContent(proposal)));
         };
     }
 
@@ -266,19 +268,29 @@ final class RequestEvaluator {
                 state.topology(),
                 TopologyChanges.apply(
                         state.topology(), TokenExpiry.addCreationTime(request.getHeader(), clock.wallTimeMillis())));
-        SecondOperator.checkOperatorCount(topology);
+        SecondOperator.checkOperatorCount(state.topology(), topology);
+        topology = SecondOperator.removeRevokedRequests(state.topology(), topology);
         String guardedChange = SecondOperator.describeGuardedChange(state.topology(), topology);
         if (guardedChange != null) {
-            topology =
-                    SecondOperator.confirmRequest(topology, guardedChange, request.getAuthor(), clock.wallTimeMillis());
-            if (topology == null) {
+            ClusterState confirmed = SecondOperator.confirmRequest(
+                    state.topology(), topology, guardedChange, request.getAuthor(), clock.wallTimeMillis());
+            if (confirmed == null) {
                 return append(
                         state,
                         request,
                         CatalogState.createCommand()
                                 .setTopology(SecondOperator.addRequest(
-                                        state.topology(), guardedChange, request.getAuthor(), clock.wallTimeMillis())));
+                                        state.topology(),
+                                        topology,
+                                        guardedChange,
+                                        request.getAuthor(),
+                                        clock.wallTimeMillis())));
             }
+            topology = confirmed;
+        }
+        if (request.getHeader().hasRevokeToken()) {
+            topology = ProposalRepairs.recordRevocation(
+                    state, topology, request.getHeader().getRevokeToken());
         }
         topology = RemovedCoordinators.recordRemoval(
                 state.topology(), topology, request.getHeader(), clock.wallTimeMillis());

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.GetAudit;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.SetDraining;
 import io.shunt.protocol.wire.SetStationClosed;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -115,5 +116,18 @@ class AuditTrailTest {
         assertThat(log.droppedCount()).isEqualTo(2);
         assertThat(log.getRecord(30).getAfterVersion()).isEqualTo(2);
         assertThat(AuditLog.decode(log.encode())).isEqualTo(log);
+    }
+
+    @Test
+    void listsAVersionThatWaitsForItsActivationBelowALaterEvent() {
+        cluster.network.hold((_, receiverId, _) -> receiverId.startsWith("rule"));
+        var change = cluster.startCall(createUpsert("horn"));
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+        var _ = cluster.startCall(
+                CatalogRequest.newBuilder().setCreateToken(ALICE).build());
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(fixture.listEvents()).endsWith("admin rules_changed 2", "admin token_created alice");
+        assertThat(change).isNotDone();
     }
 }

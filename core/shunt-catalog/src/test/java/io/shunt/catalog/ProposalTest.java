@@ -22,6 +22,7 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.ProposalStatus;
 import io.shunt.protocol.wire.SettleProposal;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
@@ -32,6 +33,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposalTest {
     private final ProposalFixture fixture = new ProposalFixture();
@@ -317,5 +320,55 @@ class ProposalTest {
                         .build(),
                 ErrorCode.PERMISSION_DENIED,
                 "SETTLE_PROPOSAL");
+    }
+
+    @Test
+    void refusedApprovalIsNeitherRecordedNorRepeatable() {
+        long id = fixture.propose(createDeletion("ivory"), fixture.getTime().plusSeconds(60));
+        cluster.callSuccessfully(createDeletion("ivory"));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            fixture.assertFails(createApproval(id, "key"), BOB, ErrorCode.VERSION_CONFLICT, "conflicted");
+        }
+
+        assertThat(fixture.getProposal(id).approver()).isEmpty();
+        assertThat(fixture.listEvents())
+                .contains("bob proposal_conflicted 1")
+                .doesNotContain("bob proposal_approved 1");
+    }
+
+    @Test
+    void repeatedApprovalOfAScheduleSucceedsAfterItsRejection() {
+        long id = fixture.propose(createUpsert("horn"), fixture.getTime().plusSeconds(60));
+        fixture.callSuccessfully(createApproval(id, "key"), BOB);
+        fixture.callSuccessfully(createRejection(id, ""), ALICE);
+
+        assertThat(fixture.callSuccessfully(createApproval(id, "key"), BOB)
+                        .getProposal()
+                        .getStatus())
+                .isEqualTo(ProposalStatus.PROPOSAL_STATUS_REJECTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"alice", "bob"})
+    void revocationHoldsAScheduleUntilANewApprovalEvenIfTheNameIsReused(String name) {
+        long id = fixture.schedule(createDeletion("ivory"), Duration.ofSeconds(5));
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken(name).build());
+        TokenGrant rotated = TestCluster.createGrant("rotated", TokenRole.ANALYST).toBuilder()
+                .setName(name)
+                .build();
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setCreateToken(rotated).build());
+        fixture.reloadSnapshots();
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.listRuleIds()).containsExactly("ivory");
+        assertThat(fixture.getProposal(id).reason()).contains("name='" + name + "' was revoked");
+        assertThat(fixture.listEvents()).contains("(catalog) proposal_held 1");
+        assertThat(cluster.readMetric("catalog-1", "proposals_held")).isOne();
+        cluster.callSuccessfully(createApproval(id, ""));
+        assertThat(fixture.listRuleIds()).isEmpty();
+        assertThat(cluster.readMetric("catalog-0", "proposals_held")).isZero();
     }
 }

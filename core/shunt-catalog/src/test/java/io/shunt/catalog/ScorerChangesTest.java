@@ -62,7 +62,7 @@ class ScorerChangesTest {
     }
 
     @Test
-    void aSecondOperatorConfirmsEachVersionThatTheWorkersWouldLoad() {
+    void aSecondOperatorConfirmsEachVersionThatTheWorkersWouldLoadOrActivate() {
         state = state.toBuilder().setRequireSecondOperator(true).build();
         ClusterState initial = state;
 
@@ -71,7 +71,8 @@ class ScorerChangesTest {
                 .isEqualTo("load scorer_digest=0000000000000002");
         ClusterState published = state;
         activateVersion(2, "risk");
-        assertThat(SecondOperator.describeGuardedChange(published, state)).isNull();
+        assertThat(SecondOperator.describeGuardedChange(published, state))
+                .isEqualTo("activate scorer_digest=0000000000000002");
         activateVersion(3, "risk");
         assertThat(SecondOperator.describeGuardedChange(published, state))
                 .isEqualTo("load scorer_digest=0000000000000003");

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -108,6 +110,85 @@ class TokenPolicyTest {
         cluster.getLoop("catalog-0").stepWallClock(Duration.ofDays(1).toMillis());
 
         fixture.assertFails(creation, TestCluster.ADMIN, ErrorCode.CONFIRMATION_REQUIRED, "name=bob");
+    }
+
+    @Test
+    void requestOfARevokedTokenDoesNotCountForANewTokenWithItsName() {
+        TokenGrant stolen = TestCluster.createGrant("stolen", TokenRole.OPERATOR);
+        fixture.callSuccessfully(createSetting("require_approval", "true"), stolen);
+        fixture.callSuccessfully(createSetting("require_second_operator", "true"), SECOND);
+        CatalogRequest request = createSetting("require_approval", "false");
+        fixture.assertFails(request, stolen, ErrorCode.CONFIRMATION_REQUIRED, "another operator");
+        cluster.callSuccessfully(
+                CatalogRequest.newBuilder().setRevokeToken("stolen").build());
+        cluster.callSuccessfully(
+                CatalogCodec.encodeTokenCreation(TestCluster.createGrant("monitor", TokenRole.MONITOR).toBuilder()
+                                .setName("stolen")
+                                .build())
+                        .build());
+
+        assertWaits(request, "another operator");
+    }
+
+    @Test
+    void secondOperatorCannotExtendTheLifetimeOfARequestedToken() {
+        fixture.callSuccessfully(createSetting("require_second_operator", "true"), SECOND);
+        CatalogRequest forADay = CatalogCodec.encodeTokenCreation(createExpiringGrant(BOB, Duration.ofDays(1)))
+                .build();
+        for (TokenGrant longer : List.of(BOB, createExpiringGrant(BOB, Duration.ofDays(2)))) {
+            assertWaits(forADay, "another operator");
+            fixture.assertFails(
+                    CatalogCodec.encodeTokenCreation(longer).build(),
+                    SECOND,
+                    ErrorCode.CONFIRMATION_REQUIRED,
+                    "another operator");
+            // This uses up the second operator's request, which covers a shorter lifetime.
+            cluster.callSuccessfully(forADay);
+            cluster.callSuccessfully(
+                    CatalogRequest.newBuilder().setRevokeToken("bob").build());
+        }
+    }
+
+    @Test
+    void activationOfKeptScorersNeedsASecondOperator() {
+        cluster.callSuccessfully(createActivation(7));
+        cluster.callSuccessfully(createActivation(8));
+        fixture.callSuccessfully(createSetting("require_second_operator", "true"), SECOND);
+
+        assertWaits(createActivation(7), "activate scorer_digest");
+        fixture.callSuccessfully(createActivation(7), SECOND);
+        assertThat(readPolicy().getScorerDigest()).isEqualTo(7);
+    }
+
+    @Test
+    void settingSurvivesAForcedRecoveryAndPermitsOnlyTheSecondOperatorsToken() {
+        fixture.callSuccessfully(createSetting("require_second_operator", "true"), SECOND);
+        TokenGrant recovered = TestCluster.createGrant("recovered", TokenRole.ANALYST, TokenRole.OPERATOR);
+        cluster.forceRecovery(recovered);
+        cluster.setDefaultGrant(recovered);
+
+        CatalogRequest creation = CatalogCodec.encodeTokenCreation(BOB).build();
+        assertWaits(creation, "another operator");
+        TokenGrant third = TestCluster.createGrant("third", TokenRole.OPERATOR);
+        cluster.callSuccessfully(CatalogCodec.encodeTokenCreation(third).build());
+        fixture.callSuccessfully(creation, third);
+        assertWaits(
+                CatalogCodec.encodeTokenCreation(TestCluster.createGrant("fourth", TokenRole.OPERATOR))
+                        .build(),
+                "another operator");
+    }
+
+    private void assertWaits(CatalogRequest request, String messagePart) {
+        Failure failure = cluster.call(request).getFailure();
+        assertThat(failure.getMessage()).contains(messagePart);
+        assertThat(failure.getCode()).isEqualTo(ErrorCode.CONFIRMATION_REQUIRED.name());
+    }
+
+    private static CatalogRequest createActivation(long digest) {
+        return CatalogRequest.newBuilder()
+                .setActivateScorers(
+                        ActivateScorers.newBuilder().setDigest(digest).addNames("risk"))
+                .build();
     }
 
     private ClusterState readPolicy() {

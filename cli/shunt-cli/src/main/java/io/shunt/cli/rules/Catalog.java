@@ -28,7 +28,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -122,14 +124,11 @@ final class Catalog implements AutoCloseable {
         return getHistory(version + 1, 1).getVersions(0);
     }
 
-    /** Returns the newest version up to {@code version} that changed a rule, and so has the same rules. */
+    /** Returns the newest version up to {@code version} that changed or repeated a rule, and so has the same rules. */
     VersionInfo findLastChange(long version) {
         List<VersionInfo> versions =
                 getHistory(version + 1, MAX_HISTORY_PAGE_SIZE).getVersionsList();
-        return versions.stream()
-                .filter(info -> info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > 0)
-                .findFirst()
-                .orElse(versions.getFirst());
+        return versions.stream().filter(CatalogCodec::writesRules).findFirst().orElse(versions.getFirst());
     }
 
     long getActiveVersion() {
@@ -178,6 +177,15 @@ final class Catalog implements AutoCloseable {
                                 .filter(rule -> changedIds.contains(rule.id()))
                                 .toList(),
                 upserts);
+    }
+
+    /** Returns all rules of the version that the previewed change would publish. */
+    List<Rule> listRulesAfter(RuleChangePreview preview) {
+        Map<String, Rule> ruleById = new TreeMap<>();
+        listRules(preview.baseVersion()).forEach(rule -> ruleById.put(rule.id(), rule));
+        preview.upsert().forEach(rule -> ruleById.put(rule.id(), rule));
+        preview.delete().forEach(ruleById::remove);
+        return List.copyOf(ruleById.values());
     }
 
     /** Version 0 is the empty catalog. */

@@ -2,7 +2,6 @@ package io.shunt.cli.rules;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.shunt.api.Limits;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.cli.ConnectionOptions;
@@ -14,7 +13,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,26 +58,32 @@ final class ImportCommand implements Callable<Integer> {
             request.getChangeRulesBuilder()
                     .setReplacesOwnRules(connection.getDirectory() != null && !namesOtherBase(file, catalog));
             if (file.lacksFinalLineBreak()
-                    && appearsTruncated(file, catalog.computeDiff(catalog.previewChange(request.build())))) {
+                    && TruncatedFiles.appearsTruncated(
+                            file.rules(), catalog.computeDiff(catalog.previewChange(request.build())))) {
                 publisher.requireConfirmation(
-                        "the file may be truncated: its last row has no line break, and the catalog continues past it");
+                        "the file may be truncated: its last row has no line break, and the catalog may continue past it; end a complete file with a line break");
             }
             publisher.publishChange(
-                    catalog, request.build(), spec.commandLine().getOut(), rules -> reportKeptRules(file, rules));
+                    catalog,
+                    request.build(),
+                    spec.commandLine().getOut(),
+                    file.digest() == null || source != null ? null : rules -> reportKeptRules(file, rules));
         }
         return 0;
     }
 
-    /** Names the rules that a merge did not take from the file. */
-    private void reportKeptRules(RuleFile file, List<Rule> publishedRules) {
-        if (file.digest() == null || source != null) {
-            return;
-        }
-        RuleDiff diff = RuleDiff.compute(file.rules(), publishedRules);
+    /** Names the rules that a merge does not take from the file. The rules of sources that it omits are no surprise. */
+    private void reportKeptRules(RuleFile file, List<Rule> mergedRules) {
+        Set<String> fileIds = file.rules().stream().map(Rule::id).collect(Collectors.toSet());
+        RuleDiff diff = RuleDiff.compute(
+                file.rules(),
+                mergedRules.stream()
+                        .filter(rule -> rule.source().isEmpty() || fileIds.contains(rule.id()))
+                        .toList());
         if (!diff.isEmpty()) {
             PrintWriter errors = spec.commandLine().getErr();
             errors.println(
-                    "shunt: warning: the import kept later changes and the rules of sources, so the catalog differs from the file:");
+                    "shunt: warning: the import keeps the changes that followed its export, so the catalog differs from the file; to undo one, export and edit again:");
             DiffPrinter.print(diff, Publisher.MAX_PUBLISHED_DIFF_COUNT, Publisher.MAX_PUBLISHED_DIFF_COUNT, errors);
         }
     }
@@ -84,23 +91,5 @@ final class ImportCommand implements Callable<Integer> {
     /** A version number without a digest is no base, but an older one shows that the file's author has not seen the active version. */
     private static boolean namesOtherBase(RuleFile file, Catalog catalog) {
         return file.digest() != null || (file.version() != null && file.version() != catalog.getActiveVersion());
-    }
-
-    /** Detects a cut that leaves the last row valid. Many programs omit the final line break, so that alone is no sign. */
-    private static boolean appearsTruncated(RuleFile file, RuleDiff diff) {
-        if (file.rules().isEmpty()) {
-            return false;
-        }
-        Rule last = file.rules().getLast();
-        boolean isLastValueCut = diff.modified().stream()
-                .filter(change -> change.after().id().equals(last.id()))
-                .anyMatch(change -> change.findChangedFields().stream()
-                        .allMatch(field -> String.join("|", field.getValues(change.before()))
-                                .startsWith(String.join("|", field.getValues(change.after())))));
-        boolean isTailDeleted = diff.added().isEmpty()
-                && file.rules().size() >= Limits.MIN_PROTECTED_RULE_COUNT
-                && !diff.deleted().isEmpty()
-                && diff.deleted().getFirst().id().compareTo(last.id()) > 0;
-        return isLastValueCut || isTailDeleted;
     }
 }

@@ -89,18 +89,26 @@ final class Publisher {
         skippedRefusals.add(message);
     }
 
-    /** {@code onPublished} gets all rules of the new version. */
-    void publishChange(Catalog catalog, CatalogRequest request, PrintWriter output, Consumer<List<Rule>> onPublished) {
+    /** {@code onResolved} gets all rules of the new version, or of the one that a dry run or a proposal would publish. */
+    void publishChange(
+            Catalog catalog, CatalogRequest request, PrintWriter output, @Nullable Consumer<List<Rule>> onResolved) {
         if (isDryRun) {
-            printDryRun(catalog, catalog.previewChange(request), output);
+            RuleChangePreview preview = catalog.previewChange(request);
+            if (onResolved != null) {
+                onResolved.accept(catalog.listRulesAfter(preview));
+            }
+            printDryRun(catalog, preview, output);
             return;
         }
         if (isProposal || activationTime != null || catalog.requiresApproval()) {
+            if (onResolved != null) {
+                onResolved.accept(catalog.listRulesAfter(catalog.previewChange(request)));
+            }
             proposeChange(catalog, request, output);
             return;
         }
         long version = sendConfirmed(catalog, request, output, catalog::changeRules);
-        printVersion(catalog, version, output, onPublished);
+        printVersion(catalog, version, output, onResolved == null ? _ -> {} : onResolved);
         if (startsRecall) {
             output.printf(
                             "Started a recall job. To print its result, run: shunt recalls show %s --wait%n",
@@ -117,7 +125,9 @@ final class Publisher {
         Proposal proposal =
                 sendConfirmed(catalog, request, output, confirmed -> catalog.proposeChange(confirmed, activateAt));
         if (proposal.id() == 0) {
-            output.printf("No rule differs from version %d, so nothing was proposed%n", proposal.baseVersion())
+            output.printf(
+                            "No rule differs from version %d after this change, so nothing was proposed%n",
+                            proposal.baseVersion())
                     .flush();
             return;
         }

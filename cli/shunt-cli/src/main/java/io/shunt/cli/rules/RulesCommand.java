@@ -1,13 +1,16 @@
 package io.shunt.cli.rules;
 
 import io.shunt.api.Conditions;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Proposal;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
+import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.TextTable;
 import io.shunt.json.JsonOutput;
+import io.shunt.json.ProposalJson;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rulefile.RuleCsv;
@@ -152,7 +155,13 @@ public final class RulesCommand {
         PrintWriter output = spec.commandLine().getOut();
         try (Catalog catalog = new Catalog(connection)) {
             Proposal proposal = catalog.callProposals(client -> client.approveProposal(id, null, Catalog.TIMEOUT));
-            if (proposal.version() == null) {
+            if (proposal.version() == null && proposal.state() != Proposal.State.SCHEDULED) {
+                // The client has repeated an approval whose response was lost.
+                throw new ShuntException(
+                        ErrorCode.VERSION_CONFLICT,
+                        "proposal_id=%d was approved, but is %s now"
+                                .formatted(id, ProposalJson.formatState(proposal.state())));
+            } else if (proposal.version() == null) {
                 output.printf("Proposal %d is scheduled for %s%n", id, proposal.activateAt())
                         .flush();
             } else {
@@ -186,7 +195,7 @@ public final class RulesCommand {
                     catalog,
                     publisher.createRequest(List.of(), kind, defaultComment),
                     spec.commandLine().getOut(),
-                    _ -> {});
+                    null);
         }
     }
 

@@ -123,7 +123,7 @@ class RulesCommandIT {
 
         CommandResult merge = importText(stale.replace("Müller 101", "Other"));
         assertThat(assertSucceeds(merge)).contains("~ r101", "0 added, 1 modified, 0 deleted");
-        assertThat(merge.errors()).contains("kept later changes", "Horn Traders");
+        assertThat(merge.errors()).contains("keeps the changes that followed its export", "Horn Traders");
 
         String conflicting = stale.replace("Müller 100", "Third");
         String activeVersion = Long.toString(baseVersion + 2);
@@ -135,6 +135,16 @@ class RulesCommandIT {
                         "pass --base-version " + activeVersion);
         assertThat(assertSucceeds(importText(conflicting, "--base-version", activeVersion)))
                 .contains("0 added, 1 modified, 0 deleted");
+    }
+
+    @Test
+    void warnsOnEveryPathOfAnExportedRuleThatALaterVersionDeleted() throws IOException, InterruptedException {
+        String export = exportRules("csv");
+        assertSucceeds(importText(export.replaceFirst("r100,.*\n", "")));
+
+        for (String option : List.of("--dry-run", "--propose", "--comment=direct")) {
+            assertThat(importText(export, option).errors()).contains("shunt: warning", "- r100");
+        }
     }
 
     @Test

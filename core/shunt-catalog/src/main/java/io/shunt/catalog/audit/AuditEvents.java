@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.CommandOrigin;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.ProposalStatus;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.TokenGrant;
@@ -85,6 +86,10 @@ public final class AuditEvents {
         if (!proposal.getApprover().isEmpty()
                 && (previous == null || previous.getApprover().isEmpty())) {
             addEvent("proposal_approved", subject, "proposer=" + proposal.getProposer() + schedule);
+        }
+        if (previous != null && proposal.getStatus() == ProposalStatus.PROPOSAL_STATUS_OPEN) {
+            addEvent("proposal_held", subject, proposal.getReason());
+            return;
         }
         switch (proposal.getStatus()) {
             case PROPOSAL_STATUS_OPEN ->

@@ -31,7 +31,7 @@ public final class AuditPages {
         }
     }
 
-    /** Lists the versions up to {@code pinnedVersion}. Throws {@link ShuntException} for an invalid request. */
+    /** Lists the versions up to {@code pinnedVersion} or the last record. Throws {@link ShuntException} for an invalid request. */
     public static AuditRecordPage createPage(CatalogState state, GetAudit request, long pinnedVersion) {
         int limit = request.getLimit() == 0 ? MAX_LIMIT : request.getLimit();
         if (limit < 0 || limit > MAX_LIMIT) {
@@ -40,8 +40,15 @@ public final class AuditPages {
         Position end = parseCursor(request.getCursor());
         AuditLog log = state.audit();
         int recordCount = countRecordsBefore(log, end);
-        Deque<StoredVersion> versions = new ArrayDeque<>(state.listVersions(
-                0, Math.min(pinnedVersion, end.sequence() == 0 ? end.version() - 1 : end.version())));
+        // A record can follow a version that is committed but not active yet. A reader that has seen it must not miss
+        // that version.
+        long lastVersion = log.records().isEmpty()
+                ? pinnedVersion
+                : Math.max(
+                        pinnedVersion,
+                        getPosition(log, log.records().size() - 1).version());
+        Deque<StoredVersion> versions = new ArrayDeque<>(
+                state.listVersions(0, Math.min(lastVersion, end.sequence() == 0 ? end.version() - 1 : end.version())));
         AuditRecordPage.Builder page = AuditRecordPage.newBuilder()
                 .setCompleteSinceMillis(
                         log.records().isEmpty() ? 0 : log.getRecord(0).getAtMillis());

@@ -35,6 +35,15 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
                 delta.getUpsertsList().stream().map(SortedRules::readId), delta.getDeletedIdsList().stream());
     }
 
+    /** Returns the rules that the version changed or repeated. */
+    static Stream<String> streamWrittenIds(StoredVersion stored) {
+        return Stream.concat(streamChangedIds(stored), ChangeIntents.listRepeatedIds(stored.getIntent()).stream());
+    }
+
+    static boolean writesRules(StoredVersion stored) {
+        return CatalogCodec.writesRules(stored.getInfo());
+    }
+
     static String describeVersion(VersionInfo info) {
         String comment = info.getComment().isEmpty() ? "" : " (" + RuleField.quote(info.getComment()) + ")";
         return "version %d by %s%s".formatted(info.getVersion(), info.getAuthor(), comment);
@@ -72,9 +81,10 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
         return pastVersion == version ? rules : cache.getPastRules(state, rules, pastVersion);
     }
 
-    /** Names the versions above {@code afterVersion} that last changed a rule in {@code ids}. The result is empty if none did. */
+    /** Names the versions above {@code afterVersion} that last changed or repeated a rule in {@code ids}. The result is empty if none did. */
     String describeLastChanges(long afterVersion, Collection<String> ids) {
         Set<String> remainingIds = new HashSet<>(ids);
+        Set<String> describedRepetitions = new HashSet<>();
         List<String> descriptions = new ArrayList<>();
         for (StoredVersion stored : listVersionsAfter(afterVersion)) {
             if (remainingIds.isEmpty() || descriptions.size() > MAX_LISTED_VERSION_COUNT) {
@@ -82,15 +92,24 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
             }
             List<String> changedIds =
                     streamChangedIds(stored).filter(remainingIds::remove).toList();
-            if (!changedIds.isEmpty()) {
+            List<String> repeatedIds = ChangeIntents.listRepeatedIds(stored.getIntent()).stream()
+                    .filter(id -> remainingIds.contains(id) && describedRepetitions.add(id))
+                    .toList();
+            if (!changedIds.isEmpty() || !repeatedIds.isEmpty()) {
                 descriptions.add(
                         descriptions.size() == MAX_LISTED_VERSION_COUNT
                                 ? "earlier versions changed more"
-                                : describeVersion(stored.getInfo()) + " changed "
-                                        + ResolvedChange.formatIds(changedIds));
+                                : describeVersion(stored.getInfo()) + " " + describeWrites(changedIds, repeatedIds));
             }
         }
         return String.join("; ", descriptions);
+    }
+
+    /** One of the lists is not empty. */
+    static String describeWrites(List<String> changedIds, List<String> repeatedIds) {
+        return changedIds.isEmpty()
+                ? "repeated " + ResolvedChange.formatIds(repeatedIds)
+                : "changed " + ResolvedChange.formatIds(changedIds);
     }
 
     /** Returns those of {@code ids} that a token other than {@code author} has written since the rule was last deleted. */
@@ -104,10 +123,7 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
             RuleDelta delta = CatalogCodec.parse(RuleDelta.parser(), stored.getDelta());
             delta.getDeletedIdsList().forEach(remainingIds::remove);
             if (!stored.getInfo().getAuthor().equals(author)) {
-                delta.getUpsertsList().stream()
-                        .map(SortedRules::readId)
-                        .filter(remainingIds::remove)
-                        .forEach(writtenIds::add);
+                streamWrittenIds(stored).filter(remainingIds::remove).forEach(writtenIds::add);
             }
         }
         return writtenIds;

@@ -8,6 +8,7 @@ import io.shunt.protocol.codec.CanonicalRuleParser;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.UnknownFields;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleRecord;
@@ -77,6 +78,7 @@ final class ChangeResolver {
     }
 
     private static void resolveRevert(ChangeBase base, long version, ResolvedChange change) {
+        change.setKind(ChangeIntent.Kind.KIND_RESTORATION);
         StoredVersion reverted = base.requireVersion(version);
         RuleTable before = base.getRulesAt(CatalogCodec.getPreviousVersion(reverted.getInfo()));
         RuleTable after = base.getRulesAt(version);
@@ -90,15 +92,16 @@ final class ChangeResolver {
                     "version=%d cannot be reverted, because %s; revert the later versions first, or edit those rules"
                             .formatted(version, base.describeLastChanges(version, supersededIds)));
         }
-        // A later author who restored the same content may rely on it.
+        // A later author who restored or repeated the same content may rely on it.
         String laterChanges = base.describeLastChanges(version, ids);
         if (!laterChanges.isEmpty()) {
-            change.addConflict("the revert undoes rules that later versions changed and restored: " + laterChanges);
+            change.addConflict("the revert undoes rules that later versions restored or repeated: " + laterChanges);
         }
         ids.forEach(id -> change.putRule(id, before.findRule(id)));
     }
 
     private static void resolveRollback(ChangeBase base, long version, ResolvedChange change) {
+        change.setKind(ChangeIntent.Kind.KIND_RESTORATION);
         base.requireVersion(version);
         List<StoredVersion> undoneVersions = base.listVersionsAfter(version).stream()
                 .filter(stored -> !stored.getDelta().isEmpty())

@@ -42,7 +42,9 @@ public record HistoryLimits(long maxBytes) {
      */
     public void checkChange(CatalogState.History history, StoredVersion version) {
         VersionInfo info = version.getInfo();
-        boolean isSmall = version.getDelta().size() <= MAX_SMALL_DELTA_BYTES;
+        boolean isSmall = version.getDelta().size()
+                        + version.getIntent().getUnchangedIds().size()
+                <= MAX_SMALL_DELTA_BYTES;
         boolean isSmallAddition =
                 isSmall && info.getAddedCount() > 0 && info.getModifiedCount() + info.getDeletedCount() == 0;
         String advice = "export the rules and start a new history"

@@ -1,7 +1,7 @@
 package io.shunt.catalog.history;
 
 import io.shunt.api.Limits;
-import io.shunt.protocol.wire.ChangeRules;
+import io.shunt.protocol.wire.ChangeIntent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -18,7 +18,7 @@ final class MassDeletions {
      * @param newRuleCount that of the catalog after the change
      */
     static @Nullable String describeMassDeletion(
-            ChangeBase base, ChangeRules options, ResolvedChange change, int newRuleCount) {
+            ChangeBase base, ChangeIntent.Kind kind, ResolvedChange change, int newRuleCount) {
         SortedMap<String, Integer> deletedCountBySource = new TreeMap<>();
         change.getEntries().stream()
                 .filter(entry -> entry.after().isEmpty())
@@ -26,16 +26,17 @@ final class MassDeletions {
         int deletedCount = deletedCountBySource.values().stream()
                 .mapToInt(Integer::intValue)
                 .sum();
-        boolean isEdit = options.getKindCase() == ChangeRules.KindCase.KIND_NOT_SET;
+        boolean isEdit = kind == ChangeIntent.Kind.KIND_EDIT;
         if (isEdit ? Limits.isMassDeletion(deletedCount, Limits.MIN_PROTECTED_RULE_COUNT) : deletedCount > 0) {
             Map<String, Integer> ruleCountBySource = countRulesBySource(base);
             for (Map.Entry<String, Integer> deleted : deletedCountBySource.entrySet()) {
                 String source = deleted.getKey();
                 int ruleCount = ruleCountBySource.getOrDefault(source, 0);
-                boolean isEmptyReplacement = options.getReplaceAll()
-                        && deleted.getValue() == ruleCount
-                        && deletedCount == change.getEntries().size();
-                if (isEmptyReplacement || exceedsLimit(isEdit, deleted.getValue(), ruleCount)) {
+                boolean isEmptyReplacement =
+                        (kind == ChangeIntent.Kind.KIND_MERGE || kind == ChangeIntent.Kind.KIND_REPLACEMENT)
+                                && deleted.getValue() == ruleCount
+                                && deletedCount == change.getEntries().size();
+                if (change.isEmptyFile() || isEmptyReplacement || exceedsLimit(isEdit, deleted.getValue(), ruleCount)) {
                     String scope = !source.isEmpty()
                             ? " of source=" + source
                             : ruleCountBySource.size() > 1 ? " without a source" : "";

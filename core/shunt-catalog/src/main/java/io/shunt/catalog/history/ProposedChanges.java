@@ -3,15 +3,56 @@ package io.shunt.catalog.history;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.proposal.Proposals;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.ProposalStatus;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionId;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks the delta of a proposal against the versions that have followed its base. */
+/** Checks what a proposal asserts against the versions that have followed its base, and against other proposals. */
 public final class ProposedChanges {
+    /** The rules that a proposal asserts: those that it changes, and those that its base already had. */
+    private record Assertions(ProposalRecord proposal, Set<String> changedIds, Set<String> unchangedIds) {
+        static Assertions decode(ProposalRecord proposal) {
+            Set<String> unchangedIds = new HashSet<>(ChangeIntents.listUnchangedIds(proposal.getIntent()));
+            return new Assertions(
+                    proposal,
+                    ChangeBase.streamChangedIds(proposal.getDelta())
+                            .filter(id -> !unchangedIds.contains(id))
+                            .collect(Collectors.toCollection(LinkedHashSet::new)),
+                    unchangedIds);
+        }
+
+        /** Returns how a change that precedes the proposal's application invalidates it, or null. */
+        @Nullable
+        String findConflict(Stream<String> otherChangedIds, ChangeIntent otherIntent) {
+            List<String> overlappingIds = otherChangedIds
+                    .filter(id -> proposal.getRequiresBase() || changedIds.contains(id) || unchangedIds.contains(id))
+                    .toList();
+            List<String> repeatedIds = ChangeIntents.listRepeatedIds(otherIntent).stream()
+                    .filter(changedIds::contains)
+                    .toList();
+            if (!overlappingIds.isEmpty() || !repeatedIds.isEmpty()) {
+                return ChangeBase.describeWrites(overlappingIds, repeatedIds);
+            }
+            // The other file lists, as they are, the rules that this one would modify or delete.
+            String source = otherIntent.getSource();
+            return ChangeIntents.replacesSource(otherIntent, source)
+                            && ChangeIntents.replacesSource(proposal.getIntent(), source)
+                            && proposal.getModifiedCount() + proposal.getDeletedCount() > 0
+                    ? "replaced the rules " + (source.isEmpty() ? "without a source" : "of source=" + source)
+                    : null;
+        }
+    }
+
     private ProposedChanges() {}
 
     /** Returns the request key of the version that a proposal becomes, so that it becomes at most one. */
@@ -20,8 +61,8 @@ public final class ProposedChanges {
     }
 
     /**
-     * Throws {@code VERSION_CONFLICT} if a version above {@code checkedVersion} has changed a rule of {@code proposal}. Equal
-     * content is no exception, because a later author who restored a ban may rely on it.
+     * Throws {@code VERSION_CONFLICT} if a version above {@code checkedVersion} has changed a rule that {@code proposal}
+     * asserts, or repeated one that it changes. Equal content is no exception, because a later author who restored a ban may rely on it.
      */
     public static void checkNoConflict(
             CatalogState state, ProposalRecord proposal, long checkedVersion, ChangeCache cache) {
@@ -39,25 +80,65 @@ public final class ProposedChanges {
         if (laterVersions.isEmpty()) {
             return;
         }
-        cache.checkLimit(proposal.getDelta().size()
+        cache.checkLimit(proposal.getSerializedSize()
                 + laterVersions.stream()
-                        .mapToLong(stored -> stored.getDelta().size())
+                        .mapToLong(StoredVersion::getSerializedSize)
                         .sum());
-        Set<String> proposedIds =
-                ChangeBase.streamChangedIds(proposal.getDelta()).collect(Collectors.toSet());
+        Assertions assertions = Assertions.decode(proposal);
         for (StoredVersion stored : laterVersions) {
-            List<String> ids = ChangeBase.streamChangedIds(stored)
-                    .filter(id -> proposal.getRequiresBase() || proposedIds.contains(id))
-                    .toList();
-            if (!ids.isEmpty()) {
+            String conflict = assertions.findConflict(ChangeBase.streamChangedIds(stored), stored.getIntent());
+            if (conflict != null) {
                 throw new ShuntException(
                         ErrorCode.VERSION_CONFLICT,
-                        "%s changed %s after the proposal's base_version=%d"
-                                .formatted(
-                                        ChangeBase.describeVersion(stored.getInfo()),
-                                        ResolvedChange.formatIds(ids),
-                                        base.getVersion()));
+                        "%s %s after the proposal's base_version=%d"
+                                .formatted(ChangeBase.describeVersion(stored.getInfo()), conflict, base.getVersion()));
             }
         }
+    }
+
+    /** Throws {@code VERSION_CONFLICT} if the earlier of {@code proposal} and a scheduled one would invalidate the later. */
+    public static void checkOtherSchedules(CatalogState state, ProposalRecord proposal, ChangeCache cache) {
+        List<ProposalRecord> schedules = state.proposals().listPending().stream()
+                .filter(other -> other.getStatus() == ProposalStatus.PROPOSAL_STATUS_SCHEDULED)
+                .toList();
+        if (schedules.isEmpty()) {
+            return;
+        }
+        cache.checkLimit(proposal.getSerializedSize() + countBytes(schedules));
+        Assertions own = Assertions.decode(proposal);
+        for (ProposalRecord schedule : schedules) {
+            Assertions other = Assertions.decode(schedule);
+            boolean isFirst = Proposals.ACTIVATION_ORDER.compare(proposal, schedule) < 0;
+            Assertions first = isFirst ? own : other;
+            Assertions second = isFirst ? other : own;
+            String conflict = second.findConflict(
+                    first.changedIds().stream(), first.proposal().getIntent());
+            if (conflict != null) {
+                throw new ShuntException(
+                        ErrorCode.VERSION_CONFLICT,
+                        "proposal_id=%d was not approved: proposal %d could never be applied, because proposal %d will have %s; reject one of them, or propose the later change after the earlier one is applied"
+                                .formatted(
+                                        proposal.getId(),
+                                        second.proposal().getId(),
+                                        first.proposal().getId(),
+                                        conflict));
+            }
+        }
+    }
+
+    /** Returns whether an open or scheduled proposal would change one of the unchanged rules of {@code intent}. */
+    public static boolean contradictsPendingProposal(CatalogState state, ChangeIntent intent, ChangeCache cache) {
+        List<ProposalRecord> proposals = state.proposals().listPending().stream()
+                .filter(other -> other.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED)
+                .toList();
+        cache.checkLimit(countBytes(proposals));
+        Set<String> unchangedIds = new HashSet<>(ChangeIntents.listUnchangedIds(intent));
+        return proposals.stream()
+                .anyMatch(
+                        other -> Assertions.decode(other).changedIds().stream().anyMatch(unchangedIds::contains));
+    }
+
+    private static long countBytes(List<ProposalRecord> proposals) {
+        return proposals.stream().mapToLong(ProposalRecord::getSerializedSize).sum();
     }
 }

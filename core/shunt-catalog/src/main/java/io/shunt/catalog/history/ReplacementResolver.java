@@ -2,6 +2,7 @@ package io.shunt.catalog.history;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.BanCoverage;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges a replacement three ways, rule by rule: it applies the differences between the ancestor and the requested rules to
  * the current rules. The ancestor is the version of {@code base_digest}, or else the current one. Where both sides changed a
- * rule, the diff has the requested one and a conflict, so a confirmation never alters the diff.
+ * rule, the diff has the requested one and a conflict, so a confirmation never alters the diff. A source's file asserts all
+ * its rules, so their ancestor is always the current version.
  */
 final class ReplacementResolver {
     private final ChangeBase base;
@@ -40,9 +42,14 @@ final class ReplacementResolver {
 
     /** Adds the replacement's diff and conflicts to the change. */
     void resolveReplacement(String author) {
+        change.setKind(isMerge() ? ChangeIntent.Kind.KIND_MERGE : ChangeIntent.Kind.KIND_REPLACEMENT);
+        if (requestedById.values().stream().allMatch(this::hasOtherSource)) {
+            change.markEmptyFile();
+        }
         requestedById.forEach(this::mergeRule);
-        for (String id : ancestor.listIds()) {
-            if (!requestedById.containsKey(id) && !hasOtherSource(ancestor.findRule(id))) {
+        RuleTable replaced = isMerge() ? ancestor : base.rules();
+        for (String id : replaced.listIds()) {
+            if (!requestedById.containsKey(id) && !hasOtherSource(replaced.findRule(id))) {
                 mergeRule(id, ByteString.EMPTY);
             }
         }
@@ -52,11 +59,20 @@ final class ReplacementResolver {
         }
     }
 
+    private boolean isMerge() {
+        return exportedVersion != null && options.getSource().isEmpty();
+    }
+
     private void mergeRule(String id, ByteString requested) {
-        ByteString original = ancestor.findRule(id);
+        // A file asserts neither the unedited rows of an export that it is merged with, nor those of another source.
+        if ((isMerge() || hasOtherSource(requested)) && isEquivalent(requested, ancestor.findRule(id))) {
+            return;
+        }
         ByteString current = base.rules().findRule(id);
-        boolean isCurrentOriginal = current.equals(original);
-        if (isEquivalent(requested, original) || (!isCurrentOriginal && isEquivalent(requested, current))) {
+        if (isEquivalent(requested, current)) {
+            if (!hasOtherSource(requested)) {
+                change.putRule(id, current);
+            }
             return;
         }
         if (hasOtherSource(requested) || hasOtherSource(current)) {
@@ -66,7 +82,7 @@ final class ReplacementResolver {
     }
 
     private void addConflicts(String author) {
-        if (exportedVersion != null) {
+        if (exportedVersion != null && isMerge()) {
             // Equal content does not rule out a later change: a revert may have restored the exported rule.
             String laterChanges = base.describeLastChanges(
                     exportedVersion.getVersion(),
@@ -89,7 +105,9 @@ final class ReplacementResolver {
         change.addConflict(
                 "a list that is long enough to be truncated by a spreadsheet loses items",
                 LongLists.findShortenedRuleIds(diff));
-        if (exportedVersion == null && options.getSource().isEmpty()) {
+        if (!options.getSource().isEmpty()) {
+            UnseenBans.checkSource(base, change, diff, options.getSource(), exportedVersion, author);
+        } else if (exportedVersion == null) {
             change.markDependsOnOtherRules();
             addUnseenBanConflict(diff, author);
         }

@@ -3,12 +3,15 @@ package io.shunt.catalog.history;
 import com.google.protobuf.ByteString;
 import io.shunt.api.Rule;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -23,7 +26,10 @@ final class ResolvedChange {
     private final RuleTable base;
     private final SortedMap<String, Entry> entryById = new TreeMap<>();
     private final List<String> conflicts = new ArrayList<>();
+    private final Set<String> unchangedIds = new LinkedHashSet<>();
+    private ChangeIntent.Kind kind = ChangeIntent.Kind.KIND_EDIT;
     private boolean dependsOnOtherRules;
+    private boolean isEmptyFile;
 
     ResolvedChange(RuleTable base) {
         this.base = base;
@@ -43,7 +49,22 @@ final class ResolvedChange {
         ByteString before = base.findRule(id);
         if (!before.equals(rule)) {
             entryById.put(id, new Entry(id, before, rule));
+        } else if (!rule.isEmpty()) {
+            unchangedIds.add(id);
         }
+    }
+
+    /** Returns the rules that {@link #putRule} has asserted, and that the base already has. */
+    Set<String> getUnchangedIds() {
+        return unchangedIds;
+    }
+
+    ChangeIntent.Kind getKind() {
+        return kind;
+    }
+
+    void setKind(ChangeIntent.Kind newKind) {
+        kind = newKind;
     }
 
     /** Records a reason why the diff needs {@code base_version}. */
@@ -65,6 +86,15 @@ final class ResolvedChange {
 
     boolean dependsOnOtherRules() {
         return dependsOnOtherRules;
+    }
+
+    /** Records that a replacement has no rule of its source. A merge can still leave some. */
+    void markEmptyFile() {
+        isEmptyFile = true;
+    }
+
+    boolean isEmptyFile() {
+        return isEmptyFile;
     }
 
     List<String> getConflicts() {

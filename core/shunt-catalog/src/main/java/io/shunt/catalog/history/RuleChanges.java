@@ -9,9 +9,11 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.Request;
 import io.shunt.catalog.distribution.CompiledDeltas;
 import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.CompiledDelta;
 import io.shunt.protocol.wire.Failure;
@@ -23,7 +25,9 @@ import io.shunt.rules.CompiledRules;
 import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleValidator;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Resolves a rule change of any kind to a diff, validates that, and builds the version which it would publish. */
 public final class RuleChanges {
@@ -44,8 +48,10 @@ public final class RuleChanges {
      * @param command appends its version
      * @param refusals the confirmations that the request lacks; {@code command} must not be appended unless this is empty
      * @param dependsOnOtherRules whether a later change of any rule could make the diff remove a ban that its author has not seen
+     * @param intent what a proposal of the change stores
      */
-    public record Evaluation(CatalogCommand command, List<Failure> refusals, boolean dependsOnOtherRules) {
+    public record Evaluation(
+            CatalogCommand command, List<Failure> refusals, boolean dependsOnOtherRules, ChangeIntent intent) {
         /** Returns {@code command}, or throws the first refusal. */
         public CatalogCommand requireCommand() {
             if (!refusals.isEmpty()) {
@@ -67,24 +73,33 @@ public final class RuleChanges {
             cache.checkLimit(request.getPayload().size());
             RuleDelta requested = CatalogCodec.parse(RuleDelta.parser(), request.getPayload());
             checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
+            checkDistinctIds(requested.getDeletedIdsList());
             var base = new ChangeBase(state, baseVersion, table.getTable(state, baseVersion), cache);
             ResolvedChange change = ChangeResolver.resolveChange(base, options, requested, request.getAuthor());
+            // The approver of a proposal sees what each upsert replaces.
+            if (change.getKind() == ChangeIntent.Kind.KIND_EDIT
+                    && !options.hasBaseVersion()
+                    && !request.getHeader().hasProposeChange()) {
+                UnseenBans.checkEdit(base, change, request.getAuthor());
+            }
+            ChangeIntent intent = ChangeIntents.createIntent(options, change);
             StoredVersion.Builder version =
                     StoredVersion.newBuilder().setRequestKey(request.getKey()).setRequestHash(request.getContentHash());
             version.getInfoBuilder()
                     .setAuthor(request.getAuthor())
                     .setComment(options.getComment())
                     .setCreatedAtMillis(wallTimeMillis);
+            recordIntent(base, intent, version);
             CatalogCommand command = createCommand(base, change, version, ChangeResolver.restoresStoredRules(options));
             int ruleCount = command.getVersions(0).getInfo().getRuleCount();
             return new Evaluation(
-                    command, listRefusals(base, options, change, ruleCount), change.dependsOnOtherRules());
+                    command, listRefusals(base, options, change, ruleCount), change.dependsOnOtherRules(), intent);
         });
     }
 
     /**
-     * Returns the command that appends {@code proposal} to the newest version, or throws {@link ShuntException}. The proposer has
-     * given every confirmation. The version has no time yet.
+     * Returns the command that appends {@code proposal} to the newest version, or throws {@link ShuntException}. The version
+     * has no time yet.
      */
     public static CatalogCommand evaluateProposal(
             CatalogState state, RuleTable table, ProposalRecord proposal, ChangeCache cache) {
@@ -92,6 +107,9 @@ public final class RuleChanges {
         return cache.getEvaluation(state, baseVersion, () -> {
                     cache.checkLimit(proposal.getDelta().size());
                     ProposedChanges.checkNoConflict(state, proposal, 0, cache);
+                    if (!proposal.getRequiresBase()) {
+                        checkRulesNotLost(state, baseVersion);
+                    }
                     var base = new ChangeBase(state, baseVersion, table.getTable(state, baseVersion), cache);
                     ResolvedChange change = ChangeResolver.resolveChange(
                             base,
@@ -105,11 +123,17 @@ public final class RuleChanges {
                             .setComment(proposal.getComment())
                             .setProposalId(proposal.getId())
                             .setApprover(proposal.getApprover());
+                    if (proposal.hasIntent()) {
+                        recordIntent(base, proposal.getIntent(), version);
+                    }
                     // Its items were checked when it was proposed, and it may be a revert or a rollback.
-                    return new Evaluation(
-                            createCommand(base, change, version, /* restoresStoredRules= */ true),
-                            List.of(),
-                            /* dependsOnOtherRules= */ false);
+                    CatalogCommand command = createCommand(base, change, version, /* restoresStoredRules= */ true);
+                    checkProposedDeletions(
+                            base,
+                            proposal,
+                            change,
+                            command.getVersions(0).getInfo().getRuleCount());
+                    return new Evaluation(command, List.of(), /* dependsOnOtherRules= */ false, proposal.getIntent());
                 })
                 .command();
     }
@@ -138,19 +162,59 @@ public final class RuleChanges {
 
     private static void checkPreconditions(CatalogState state, long baseVersion, ChangeRules options) {
         checkRequest(state, options.getComment(), options.getIdempotencyKey());
-        // The sender of an edit, or of one source's rules, expects the lost rules to stay.
-        if (baseVersion == 0
-                && state.topology().getLineage().getHighestVersion() > 0
-                && !(options.getReplaceAll() && options.getSource().isEmpty())
-                && !options.hasBaseVersion()) {
-            throw new ShuntException(
-                    ErrorCode.NO_RULE_VERSION,
-                    "the catalog has lost its rules, so this change would become the whole catalog; restore a backup or import the rules first, or pass base_version=0");
+        if (!options.hasBaseVersion()) {
+            checkRulesNotLost(state, baseVersion);
         }
         if (options.hasBaseVersion() && options.getBaseVersion() != baseVersion) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,
                     "base_version=%d, but the newest version is %d".formatted(options.getBaseVersion(), baseVersion));
+        }
+    }
+
+    /** The sender of every change expects some of the lost rules to stay: even a whole file keeps those of the sources. */
+    private static void checkRulesNotLost(CatalogState state, long baseVersion) {
+        if (baseVersion == 0 && state.topology().getLineage().getHighestVersion() > 0) {
+            throw new ShuntException(
+                    ErrorCode.NO_RULE_VERSION,
+                    "the catalog has lost its rules, so this change would become the whole catalog; restore a backup first, or start a new history with base_version=0 (--base-version 0)");
+        }
+    }
+
+    private static void checkDistinctIds(List<String> deletedIds) {
+        Set<String> ids = new HashSet<>();
+        for (String id : deletedIds) {
+            if (!ids.add(id)) {
+                throw ShuntException.invalidArgument("delete has id='%s' more than once".formatted(id));
+            }
+        }
+    }
+
+    private static void recordIntent(ChangeBase base, ChangeIntent intent, StoredVersion.Builder version) {
+        if (FeatureGate.V0_6.isOpen(base.state().topology())) {
+            ChangeIntent stored = ChangeIntents.reduceForVersion(
+                    base, intent, version.getInfo().getAuthor());
+            version.setIntent(stored)
+                    .getInfoBuilder()
+                    .setHasRepeatedRules(!stored.getUnchangedIds().isEmpty());
+        }
+    }
+
+    /** The catalog may have shrunk since the proposal. One of 0.5.0 has no intent, so only emptying the catalog is checked. */
+    private static void checkProposedDeletions(
+            ChangeBase base, ProposalRecord proposal, ResolvedChange change, int ruleCount) {
+        int proposedRuleCount =
+                base.state().getVersion(proposal.getBaseVersion()).getInfo().getRuleCount()
+                        + proposal.getAddedCount()
+                        - proposal.getDeletedCount();
+        boolean needsCheck = proposal.hasIntent()
+                ? !proposal.getIntent().getAllowMassDelete()
+                : ruleCount == 0 && proposedRuleCount > 0;
+        ChangeIntent.Kind kind = proposal.hasIntent() ? proposal.getIntent().getKind() : ChangeIntent.Kind.KIND_MERGE;
+        String massDeletion = needsCheck ? MassDeletions.describeMassDeletion(base, kind, change, ruleCount) : null;
+        if (massDeletion != null) {
+            throw new ShuntException(
+                    ErrorCode.CONFIRMATION_REQUIRED, massDeletion + ", and was proposed without allow_mass_delete");
         }
     }
 
@@ -240,7 +304,7 @@ public final class RuleChanges {
             if (base.version() == 0 && ruleCount == 0) {
                 throw ShuntException.invalidArgument("the first version has no rules, and would clear every parcel");
             }
-            String massDeletion = MassDeletions.describeMassDeletion(base, options, change, ruleCount);
+            String massDeletion = MassDeletions.describeMassDeletion(base, change.getKind(), change, ruleCount);
             if (massDeletion != null) {
                 refusals.add(Failures.create(
                         ErrorCode.CONFIRMATION_REQUIRED,

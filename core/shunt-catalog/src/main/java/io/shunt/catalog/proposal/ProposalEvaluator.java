@@ -8,6 +8,7 @@ import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.ProposedChanges;
 import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ChangeRules;
@@ -76,8 +77,7 @@ public final class ProposalEvaluator {
                 rejectProposal(proposal, header.getRejectProposal().getReason());
             default ->
                 proposal.getStatus() == ProposalStatus.PROPOSAL_STATUS_SCHEDULED
-                        ? advanceApproved(
-                                proposal, header.getSettleProposal().getCheckedVersion(), new Finished(proposal))
+                        ? settleSchedule(proposal, header.getSettleProposal().getCheckedVersion())
                         : new Finished(proposal);
         };
     }
@@ -94,7 +94,9 @@ public final class ProposalEvaluator {
         RuleChanges.Evaluation evaluation =
                 RuleChanges.evaluateChange(state, state.headVersion(), table, request, wallTimeMillis);
         StoredVersion version = evaluation.requireCommand().getVersions(0);
-        if (change.getSkipsEmptyDiff() && version.getDelta().isEmpty()) {
+        if (change.getSkipsEmptyDiff()
+                && version.getDelta().isEmpty()
+                && !ProposedChanges.contradictsPendingProposal(state, evaluation.intent(), request.getChangeCache())) {
             return new Finished(ProposalRecord.newBuilder()
                     .setBaseVersion(state.headVersion())
                     .build());
@@ -120,6 +122,12 @@ public final class ProposalEvaluator {
                 .setRequestHash(request.getContentHash())
                 // An edit keeps the upserts that change nothing now, so that a later deletion of one is a conflict.
                 .setDelta(isEdit ? RuleChanges.canonicalizeEdit(request) : version.getDelta());
+        if (FeatureGate.V0_6.isOpen(state.topology())) {
+            proposal.setIntent(evaluation.intent());
+        } else if (!isEdit && !evaluation.intent().getUnchangedIds().isEmpty()) {
+            // Release 0.5.0 would not check the unchanged rules.
+            proposal.setRequiresBase(true);
+        }
         if (change.hasActivateAtMillis()) {
             proposal.setActivateAtMillis(change.getActivateAtMillis());
         }
@@ -136,9 +144,9 @@ public final class ProposalEvaluator {
         }
         boolean isRepeat = proposal.getApprovalKey().equals(request.getKey())
                 && proposal.getApprover().equals(request.getAuthor());
+        // Only a schedule can fail after its approval. Release 0.5.0 also stored the key of a refused approval.
         if (isRepeat
-                && (proposal.getStatus() == ProposalStatus.PROPOSAL_STATUS_SCHEDULED
-                        || proposal.getStatus() == ProposalStatus.PROPOSAL_STATUS_APPLIED)) {
+                && (proposal.hasActivateAtMillis() || proposal.getStatus() == ProposalStatus.PROPOSAL_STATUS_APPLIED)) {
             return new Finished(proposal);
         }
         if (proposal.getStatus() != ProposalStatus.PROPOSAL_STATUS_OPEN) {
@@ -148,29 +156,48 @@ public final class ProposalEvaluator {
                 .setStatus(ProposalStatus.PROPOSAL_STATUS_SCHEDULED)
                 .setApprover(request.getAuthor())
                 .setApprovalKey(request.getKey())
+                .clearReason()
                 .build();
-        return advanceApproved(approved, 0, updateProposal(approved));
+        try {
+            if (isDue(proposal)) {
+                return applyProposal(approved);
+            }
+            ProposedChanges.checkNoConflict(state, proposal, 0, request.getChangeCache());
+        } catch (ShuntException e) {
+            // The approval is refused, so the record gets no approver.
+            return updateProposal(ProposalRepairs.markConflicted(proposal, e.getMessage()));
+        }
+        // This refusal leaves the proposal open, because the other schedule can be rejected.
+        ProposedChanges.checkOtherSchedules(state, proposal, request.getChangeCache());
+        return updateProposal(approved);
     }
 
-    /** Applies {@code proposal} if it is due, or marks it if it has a conflict. Otherwise it returns {@code waitingStep}. */
-    private Step advanceApproved(ProposalRecord proposal, long checkedVersion, Step waitingStep) {
+    /** Applies {@code proposal} if it is due, or marks it if it has a conflict. */
+    private Step settleSchedule(ProposalRecord proposal, long checkedVersion) {
         try {
-            if (wallTimeMillis < proposal.getActivateAtMillis()) {
-                ProposedChanges.checkNoConflict(state, proposal, checkedVersion, request.getChangeCache());
-                return waitingStep;
+            if (isDue(proposal)) {
+                return applyProposal(proposal);
             }
-            CatalogCommand.Builder command =
-                    RuleChanges.evaluateProposal(state, table, proposal, request.getChangeCache()).toBuilder();
-            command.getVersionsBuilder(0).getInfoBuilder().setCreatedAtMillis(wallTimeMillis);
-            limits.checkChange(state.history(), command.getVersions(0));
-            return createStep(
-                    command,
-                    ProposalRepairs.markApplied(proposal, command.getVersions(0).getInfo()).toBuilder()
-                            .clearDelta()
-                            .build());
+            ProposedChanges.checkNoConflict(state, proposal, checkedVersion, request.getChangeCache());
+            return new Finished(proposal);
         } catch (ShuntException e) {
             return updateProposal(ProposalRepairs.markConflicted(proposal, e.getMessage()));
         }
+    }
+
+    private boolean isDue(ProposalRecord proposal) {
+        return wallTimeMillis >= proposal.getActivateAtMillis();
+    }
+
+    private Step applyProposal(ProposalRecord proposal) {
+        CatalogCommand.Builder command =
+                RuleChanges.evaluateProposal(state, table, proposal, request.getChangeCache()).toBuilder();
+        command.getVersionsBuilder(0).getInfoBuilder().setCreatedAtMillis(wallTimeMillis);
+        limits.checkChange(state.history(), command.getVersions(0));
+        return createStep(
+                command,
+                Proposals.removeContent(ProposalRepairs.markApplied(
+                        proposal, command.getVersions(0).getInfo())));
     }
 
     private Step rejectProposal(ProposalRecord proposal, String reason) {
@@ -200,10 +227,9 @@ public final class ProposalEvaluator {
         return new ShuntException(ErrorCode.VERSION_CONFLICT, "proposal_id=" + proposal.getId() + " " + outcome);
     }
 
-    /** The state keeps the delta. */
+    /** The state keeps the content. */
     private Step updateProposal(ProposalRecord proposal) {
-        return createStep(
-                CatalogState.createCommand(), proposal.toBuilder().clearDelta().build());
+        return createStep(CatalogState.createCommand(), Proposals.removeContent(proposal));
     }
 
     private Step createStep(CatalogCommand.Builder command, ProposalRecord proposal) {

@@ -3,6 +3,7 @@ package io.shunt.catalog.proposal;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.history.ProposedChanges;
 import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.PendingProposal;
 import io.shunt.protocol.wire.ProposalRecord;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the proposals that a recovery or a restore has left out of date. The topology comes from the witnesses, and so is at
+ * Finds the proposals that a recovery, a restore or a revocation has left out of date. The topology comes from the witnesses, and so is at
  * least as new as the proposals. One that disagrees with it becomes conflicted, so that it raises an alert and is never applied.
  */
 public final class ProposalRepairs {
@@ -78,10 +79,40 @@ public final class ProposalRepairs {
         if (version != null) {
             return markApplied(stored, version.getInfo());
         }
-        return Proposals.toPendingEntry(stored).equals(recorded)
+        if (recorded == null || recorded.getStatus() != stored.getStatus()) {
+            return markConflicted(
+                    stored, "the catalog has lost a later approval, rejection or activation of the proposal");
+        }
+        return recorded.getRevokedTokenName().isEmpty()
                 ? null
-                : markConflicted(
-                        stored, "the catalog has lost a later approval, rejection or activation of the proposal");
+                : stored.toBuilder()
+                        .setStatus(ProposalStatus.PROPOSAL_STATUS_OPEN)
+                        .clearApprover()
+                        .clearApprovalKey()
+                        .setReason("token name='%s' was revoked, so the proposal needs a new review and approval"
+                                .formatted(recorded.getRevokedTokenName()))
+                        .build();
+    }
+
+    /**
+     * Marks in {@code next} the open and scheduled proposals that the token {@code name} proposed or approved. The mark is part of
+     * the revocation's command, so neither a due schedule nor a new token with that name can precede it.
+     */
+    public static ClusterState recordRevocation(CatalogState state, ClusterState next, String name) {
+        if (!FeatureGate.V0_6.isOpen(next)) {
+            return next;
+        }
+        ClusterState.Builder topology = next.toBuilder();
+        for (PendingProposal.Builder entry : topology.getPendingProposalsBuilderList()) {
+            ProposalRecord proposal = state.proposals().findProposal(entry.getId());
+            if (proposal != null
+                    && entry.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED
+                    && (proposal.getProposer().equals(name)
+                            || proposal.getApprover().equals(name))) {
+                entry.setRevokedTokenName(name);
+            }
+        }
+        return topology.build();
     }
 
     static ProposalRecord markConflicted(ProposalRecord proposal, String reason) {

@@ -67,6 +67,12 @@ public final class ProposalScheduler {
                 () -> streamProposals(ProposalStatus.PROPOSAL_STATUS_CONFLICTED)
                         .mapToDouble(_ -> 1)
                         .sum());
+        metrics.registerGauge(
+                "proposals_held",
+                () -> streamProposals(ProposalStatus.PROPOSAL_STATUS_OPEN)
+                        .filter(proposal -> !proposal.getReason().isEmpty())
+                        .mapToDouble(_ -> 1)
+                        .sum());
         metrics.registerGauge("proposals_overdue", () -> (double) replica.getState().proposals().listPending().stream()
                 .filter(proposal -> proposal.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED
                         && proposal.hasActivateAtMillis()
@@ -102,8 +108,7 @@ public final class ProposalScheduler {
             return;
         }
         List<ProposalRecord> scheduled = streamProposals(ProposalStatus.PROPOSAL_STATUS_SCHEDULED)
-                .sorted(Comparator.comparingLong(ProposalRecord::getActivateAtMillis)
-                        .thenComparingLong(ProposalRecord::getId))
+                .sorted(Proposals.ACTIVATION_ORDER)
                 .toList();
         checkedVersionById
                 .keySet()

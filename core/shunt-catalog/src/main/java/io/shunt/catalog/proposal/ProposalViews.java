@@ -47,7 +47,7 @@ public final class ProposalViews {
 
     /** A proposal appears as applied only once every later query uses its version. */
     private static ProposalRecord createView(ProposalRecord proposal, long pinnedVersion) {
-        ProposalRecord.Builder view = proposal.toBuilder().clearDelta();
+        ProposalRecord.Builder view = Proposals.removeContent(proposal).toBuilder();
         if (proposal.getVersion() > pinnedVersion) {
             view.setStatus(ProposalStatus.PROPOSAL_STATUS_SCHEDULED).clearVersion();
         }

@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.ProposalRecord;
 import io.shunt.protocol.wire.ProposalRecords;
 import io.shunt.protocol.wire.ProposalStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Proposals(List<ProposalRecord> records) {
     public static final Proposals EMPTY = new Proposals(List.of());
+
+    /** The order in which the leader applies schedules. */
+    public static final Comparator<ProposalRecord> ACTIVATION_ORDER =
+            Comparator.comparingLong(ProposalRecord::getActivateAtMillis).thenComparingLong(ProposalRecord::getId);
 
     static final int MAX_CLOSED_COUNT = 1_000;
     static final int MAX_PENDING_COUNT = 200;
@@ -75,7 +80,7 @@ public record Proposals(List<ProposalRecord> records) {
         return records.stream().mapToLong(ProposalRecord::getId).max().orElse(0);
     }
 
-    /** Adds or replaces a proposal. A pending one keeps its delta. */
+    /** Adds or replaces a proposal. A pending one keeps its content. */
     public Proposals put(ProposalRecord proposal) {
         ProposalRecord previous = findProposal(proposal.getId());
         List<ProposalRecord> next = new ArrayList<>(records);
@@ -83,7 +88,8 @@ public record Proposals(List<ProposalRecord> records) {
         ProposalRecord copy = copyRecord(proposal);
         next.add(
                 previous != null && isPending(proposal)
-                        ? copy.toBuilder().setDelta(previous.getDelta()).build()
+                        ? replaceContent(
+                                copy, previous.getDelta(), previous.getIntent().getUnchangedIds())
                         : copy);
         List<ProposalRecord> closed =
                 next.stream().filter(other -> !isPending(other)).toList();
@@ -105,9 +111,9 @@ public record Proposals(List<ProposalRecord> records) {
                     "%d proposals are pending, %d of them from this token, and the limits are %d and %d; approve or reject some first"
                             .formatted(pending.size(), ownCount, MAX_PENDING_COUNT, MAX_PENDING_COUNT_PER_TOKEN));
         }
-        long byteCount = proposal.getDelta().size()
-                + pending.stream().mapToLong(other -> other.getDelta().size()).sum();
-        if (byteCount > MAX_PENDING_BYTES && proposal.getDelta().size() > HistoryLimits.MAX_SMALL_DELTA_BYTES) {
+        long byteCount = countContentBytes(proposal)
+                + pending.stream().mapToLong(Proposals::countContentBytes).sum();
+        if (byteCount > MAX_PENDING_BYTES && countContentBytes(proposal) > HistoryLimits.MAX_SMALL_DELTA_BYTES) {
             throw new ShuntException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the pending proposals would take %d bytes, expected at most %d; approve or reject some first"
@@ -115,13 +121,37 @@ public record Proposals(List<ProposalRecord> records) {
         }
     }
 
+    private static long countContentBytes(ProposalRecord proposal) {
+        return (long) proposal.getDelta().size()
+                + proposal.getIntent().getUnchangedIds().size();
+    }
+
+    /** Returns {@code proposal} without its large fields, which only its first command and the state have. */
+    public static ProposalRecord removeContent(ProposalRecord proposal) {
+        return replaceContent(proposal, ByteString.EMPTY, ByteString.EMPTY);
+    }
+
+    private static ProposalRecord replaceContent(ProposalRecord proposal, ByteString delta, ByteString unchangedIds) {
+        ProposalRecord.Builder replaced = proposal.toBuilder().setDelta(delta);
+        if (proposal.hasIntent()) {
+            replaced.getIntentBuilder().setUnchangedIds(unchangedIds);
+        }
+        return replaced.build();
+    }
+
     /** Parsed fields share the memory of their whole message. */
     private static ProposalRecord copyRecord(ProposalRecord proposal) {
-        return proposal.toBuilder()
-                .setBaseContentHash(
-                        ByteString.copyFrom(proposal.getBaseContentHash().asReadOnlyByteBuffer()))
-                .setRequestHash(ByteString.copyFrom(proposal.getRequestHash().asReadOnlyByteBuffer()))
-                .setDelta(ByteString.copyFrom(proposal.getDelta().asReadOnlyByteBuffer()))
+        return replaceContent(
+                        proposal,
+                        copyBytes(proposal.getDelta()),
+                        copyBytes(proposal.getIntent().getUnchangedIds()))
+                .toBuilder()
+                .setBaseContentHash(copyBytes(proposal.getBaseContentHash()))
+                .setRequestHash(copyBytes(proposal.getRequestHash()))
                 .build();
+    }
+
+    private static ByteString copyBytes(ByteString bytes) {
+        return ByteString.copyFrom(bytes.asReadOnlyByteBuffer());
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.catalog.recovery;
 
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.TokenGrant;
 import java.util.Collection;
@@ -30,10 +31,13 @@ public final class RevokedTokens {
                 .addAllRevokedTokenIds(ids);
     }
 
-    /** The one token that replaces them could satisfy no {@code require_second_operator}, so that ends too. */
+    /** Under {@code require_second_operator}, release 0.5.0 would refuse every change by the one token that replaces them. */
     public static void revokeAll(ClusterState.Builder topology) {
         revoke(topology, _ -> true);
-        topology.clearRequireSecondOperator().clearOperatorRequests();
+        topology.clearOperatorRequests();
+        if (!FeatureGate.V0_6.isOpen(topology.build())) {
+            topology.clearRequireSecondOperator();
+        }
     }
 
     public static List<Long> listIds(List<TokenGrant> grants) {

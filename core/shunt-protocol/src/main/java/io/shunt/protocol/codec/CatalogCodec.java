@@ -260,4 +260,10 @@ public final class CatalogCodec {
                         GetHistory.newBuilder().setBeforeVersion(beforeVersion).setLimit(limit))
                 .build();
     }
+
+    /** Returns whether the version changed a rule, or repeated one in an upsert. */
+    public static boolean writesRules(VersionInfo info) {
+        return info.getAddedCount() + info.getModifiedCount() + info.getDeletedCount() > 0
+                || info.getHasRepeatedRules();
+    }
 }

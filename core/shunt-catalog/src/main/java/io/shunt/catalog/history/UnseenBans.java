@@ -1,0 +1,111 @@
+package io.shunt.catalog.history;
+
+import io.shunt.api.Rule;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.ChangeIntent;
+import io.shunt.protocol.wire.StoredVersion;
+import io.shunt.protocol.wire.VersionInfo;
+import io.shunt.rules.BanCoverage;
+import io.shunt.rules.RuleDiff;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds a conflict to an edit or a source's replacement without {@code base_version} that drops a ban of another token. */
+final class UnseenBans {
+    private UnseenBans() {}
+
+    /** An upsert replaces its whole rule. Its author has seen that rule for certain only if the same token wrote it last. */
+    static void checkEdit(ChangeBase base, ResolvedChange change, String author) {
+        List<ResolvedChange.Entry> modified = change.getEntries().stream()
+                .filter(entry -> !entry.before().isEmpty() && !entry.after().isEmpty())
+                .toList();
+        if (modified.isEmpty()) {
+            return;
+        }
+        base.cache()
+                .checkLimit(modified.stream()
+                        .mapToLong(entry -> entry.before().size())
+                        .sum());
+        RuleDiff diff = change.decodeDiff();
+        Set<String> remainingIds = new HashSet<>(BanCoverage.findNarrowedRuleIds(
+                new RuleDiff(List.of(), diff.modified(), List.of()), streamAssertedRules(base, change, diff)));
+        if (remainingIds.isEmpty()) {
+            return;
+        }
+        List<StoredVersion> versions =
+                base.state().listVersions(0, base.version()).reversed();
+        int otherCount = (int) versions.stream()
+                .filter(stored -> !stored.getInfo().getAuthor().equals(author) && ChangeBase.writesRules(stored))
+                .count();
+        List<String> unseenIds = new ArrayList<>();
+        long byteCount = 0;
+        for (StoredVersion stored : versions) {
+            if (remainingIds.isEmpty() || otherCount == 0) {
+                break;
+            }
+            byteCount += stored.getSerializedSize();
+            base.cache().checkLimit(byteCount);
+            List<String> ids = ChangeBase.streamWrittenIds(stored)
+                    .filter(remainingIds::remove)
+                    .toList();
+            if (!stored.getInfo().getAuthor().equals(author) && ChangeBase.writesRules(stored)) {
+                unseenIds.addAll(ids);
+                otherCount--;
+            }
+        }
+        if (!unseenIds.isEmpty()) {
+            change.addConflict("the upsert narrows rules that another token wrote, and it has no base_version: "
+                    + base.describeLastChanges(0, unseenIds));
+        }
+    }
+
+    /**
+     * A source's file may drop what an earlier import of that source listed, but not what another token has added by hand since
+     * then. If the file is an export, every later change of another token is unseen.
+     */
+    static void checkSource(
+            ChangeBase base,
+            ResolvedChange change,
+            RuleDiff diff,
+            String source,
+            @Nullable VersionInfo exportedVersion,
+            String author) {
+        Set<String> unseenIds = new HashSet<>();
+        for (StoredVersion stored :
+                base.listVersionsAfter(exportedVersion == null ? 0 : exportedVersion.getVersion())) {
+            ChangeIntent intent = stored.getIntent();
+            boolean isOwn = stored.getInfo().getAuthor().equals(author);
+            if (ChangeIntents.replacesSource(intent, source) && (isOwn || exportedVersion == null)) {
+                break;
+            }
+            boolean isManual = stored.hasIntent() && intent.getKind() != ChangeIntent.Kind.KIND_RESTORATION;
+            if (!isOwn && (isManual || exportedVersion != null)) {
+                ChangeBase.streamWrittenIds(stored).forEach(unseenIds::add);
+            }
+        }
+        var unseenDiff = new RuleDiff(
+                List.of(),
+                diff.modified().stream()
+                        .filter(modification ->
+                                unseenIds.contains(modification.before().id()))
+                        .toList(),
+                diff.deleted().stream()
+                        .filter(rule -> unseenIds.contains(rule.id()))
+                        .toList());
+        List<String> ids = BanCoverage.findNarrowedRuleIds(unseenDiff, streamAssertedRules(base, change, diff));
+        if (!ids.isEmpty()) {
+            change.addConflict("the replacement of source=%s removes or narrows rules that another token has edited: %s"
+                    .formatted(source, base.describeLastChanges(0, ids)));
+        }
+    }
+
+    private static Stream<Rule> streamAssertedRules(ChangeBase base, ResolvedChange change, RuleDiff diff) {
+        return Stream.concat(
+                diff.getUpserts().stream(),
+                change.getUnchangedIds().stream().map(base.rules()::findRule).map(CatalogCodec::decodeRule));
+    }
+}

@@ -1,0 +1,280 @@
+package io.shunt.catalog;
+
+import static io.shunt.catalog.ProposalFixture.ALICE;
+import static io.shunt.catalog.ProposalFixture.BOB;
+import static io.shunt.catalog.ProposalFixture.createApproval;
+import static io.shunt.catalog.ProposalFixture.createDeletion;
+import static io.shunt.catalog.ProposalFixture.createRejection;
+import static io.shunt.catalog.TestCluster.createRule;
+import static io.shunt.catalog.TestCluster.createUpsert;
+import static io.shunt.catalog.TestCluster.editOptions;
+import static io.shunt.protocol.codec.CatalogCodec.encodeChange;
+import static io.shunt.protocol.codec.ProposalCodec.toProposalRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Proposal;
+import io.shunt.api.Rule;
+import io.shunt.api.RuleChange;
+import io.shunt.api.RuleSet;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.GetRules;
+import io.shunt.protocol.wire.VersionInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** After a change succeeds, every rule that it asserts is active. The catalog starts with admin's rule ivory. */
+class AssertedRulesTest {
+    private final ProposalFixture fixture = new ProposalFixture();
+    private final TestCluster cluster = fixture.cluster;
+
+    @Test
+    void pendingImportConflictsWithTheDeletionOfARuleThatItsFileLists() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        long firstId = fixture.propose(createFeed("a"), null);
+        long secondId = fixture.propose(createFeed("a", "b", "c"), null);
+        fixture.reloadSnapshots();
+        fixture.approve(firstId);
+
+        assertConflict(createApproval(secondId, ""), "version 3 by alice changed \"b\"");
+    }
+
+    @Test
+    void olderImportCannotDeleteARuleThatANewerFileOfItsSourceLists() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        long olderId = fixture.propose(createFeed("a"), null);
+        fixture.approve(fixture.propose(createFeed("a", "b", "c"), null));
+
+        assertConflict(createApproval(olderId, ""), "replaced the rules of source=feed");
+    }
+
+    @Test
+    void pendingFileWithoutABaseAndPendingRollbackAssertTheirUnchangedRules() {
+        cluster.upsert("jade");
+        long fileId =
+                fixture.propose(encodeChange(RuleChange.replaceSource("", createRules("horn", "ivory", "jade"))), null);
+        long rollbackId = fixture.propose(encodeChange(RuleChange.rollBackToVersion(1)), null);
+        cluster.callSuccessfully(createDeletion("ivory"));
+
+        assertConflict(createApproval(fileId, ""), "changed \"ivory\"");
+        assertConflict(createApproval(rollbackId, ""), "changed \"ivory\"");
+    }
+
+    @Test
+    void dailyFeedConflictsWithNoProposalOfOtherRulesOrOfOneThatItLeavesUnchanged() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        List<Long> ids = Stream.of(
+                        createDeletion("a"),
+                        encodeChange(RuleChange.replaceSource("other", createRules("x"))),
+                        encodeChange(RuleChange.replaceSource("", createRules("horn", "ivory"))),
+                        encodeChange(RuleChange.mergeRules(getRules(), createRules("ivory", "jade"))))
+                .map(change -> fixture.propose(change, null))
+                .toList();
+        cluster.callSuccessfully(createFeed("a", "b"));
+        cluster.callSuccessfully(createFeed("a", "c"));
+
+        ids.forEach(fixture::approve);
+
+        assertThat(fixture.listRuleIds()).containsExactly("c", "horn", "ivory", "jade", "x");
+    }
+
+    @Test
+    void unchangedFileIsProposedOnlyIfAPendingProposalContradictsIt() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        CatalogRequest.Builder unchanged = toProposalRequest(createFeed("a", "b"), null).toBuilder();
+        unchanged.getProposeChangeBuilder().setSkipsEmptyDiff(true);
+        fixture.propose(createUpsert("horn"), null);
+        assertThat(fixture.callSuccessfully(unchanged.build(), ALICE)
+                        .getProposal()
+                        .getId())
+                .isZero();
+
+        long delistingId = fixture.propose(createFeed("a"), null);
+        fixture.approve(
+                fixture.callSuccessfully(unchanged.build(), ALICE).getProposal().getId());
+
+        assertConflict(createApproval(delistingId, ""), "source=feed");
+    }
+
+    @Test
+    void proposedImportBeforeTheFinalizationConflictsWithAnyChangeAndStoresNoIntent() {
+        var unfinalized = TestCluster.createUnfinalized(1, 1);
+        unfinalized.callSuccessfully(createFeed("a", "b"));
+        var proposal = unfinalized
+                .await(unfinalized.startCall(
+                        "coordinator-0", toProposalRequest(createFeed("a", "b", "c"), null), ALICE))
+                .getProposal();
+        unfinalized.callSuccessfully(createFeed("a"));
+
+        assertThat(unfinalized
+                        .call(createApproval(proposal.getId(), ""))
+                        .getFailure()
+                        .getMessage())
+                .contains("changed \"b\"");
+        assertThat(proposal.hasIntent()).isFalse();
+        assertThat(((CatalogStateMachine) unfinalized.getLog(0).getStateMachine())
+                        .getState()
+                        .getVersion(2)
+                        .hasIntent())
+                .isFalse();
+    }
+
+    @Test
+    void sourceFileWithAnExportsDigestStillAssertsAllItsRules() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        String digest = getRules().digest();
+        for (List<String> ids : List.of(List.of("a", "c"), List.of("a", "b"))) {
+            cluster.callSuccessfully(
+                    editOptions(createFeed(ids.toArray(String[]::new)), options -> options.setBaseDigest(digest)));
+            assertThat(fixture.listRuleIds()).containsExactly(ids.get(0), ids.get(1), "ivory");
+        }
+
+        fixture.callSuccessfully(createFeed("a", "b", "d"), ALICE);
+        assertConflict(editOptions(createFeed("a", "b"), options -> options.setBaseDigest(digest)), "changed \"d\"");
+    }
+
+    @Test
+    void repeatedBanConflictsWithARevertAMergeAndASchedule() {
+        long version = cluster.upsert("horn");
+        RuleSet export = getRules();
+        long id = fixture.schedule(createDeletion("horn"), Duration.ofSeconds(10));
+        long sameId = fixture.propose(createUpsert("horn"), null);
+        fixture.callSuccessfully(createUpsert("horn"), ALICE);
+        fixture.reloadSnapshots();
+
+        assertConflict(encodeChange(RuleChange.revertVersion(version)), "version 3 by alice repeated \"horn\"");
+        assertConflict(encodeChange(RuleChange.mergeRules(export, createRules("ivory"))), "repeated \"horn\"");
+        cluster.scheduler.runFor(Duration.ofSeconds(12));
+        assertThat(fixture.getProposal(id).state()).isEqualTo(Proposal.State.CONFLICTED);
+        fixture.approve(sameId);
+        assertThat(fixture.listRuleIds()).containsExactly("horn", "ivory");
+    }
+
+    @Test
+    void largeRepeatedUpsertIsStoredOnceAndAgainAfterEachProposal() {
+        List<Rule> rules = TestCluster.createRules("rule", 1_000);
+        cluster.change(rules, List.of());
+
+        assertThat(getInfo(cluster.change(rules, List.of())).getHasRepeatedRules())
+                .isTrue();
+        assertThat(getInfo(cluster.change(rules, List.of())).getHasRepeatedRules())
+                .isFalse();
+        long id = fixture.propose(createDeletion(rules.getLast().id()), null);
+        cluster.change(rules, List.of());
+        assertConflict(createApproval(id, ""), "repeated");
+    }
+
+    @Test
+    void approvalOfAScheduleIsRefusedWhileAnotherWouldInvalidateItOrBeInvalidated() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        long suspensionId = fixture.schedule(createFeed("a"), Duration.ofHours(2));
+        fixture.schedule(createUpsert("horn"), Duration.ofHours(2));
+        long endId =
+                fixture.propose(createFeed("a", "b", "c"), fixture.getTime().plus(Duration.ofHours(3)));
+        long earlierId = fixture.propose(
+                createEdit(createRule("horn", "rhino")), fixture.getTime().plus(Duration.ofHours(1)));
+
+        assertConflict(createApproval(endId, ""), "proposal 1 will have changed \"b\"");
+        assertConflict(createApproval(earlierId, ""), "proposal 2 could never be applied");
+
+        fixture.callSuccessfully(createRejection(suspensionId, ""), BOB);
+        assertThat(fixture.approve(endId).state()).isEqualTo(Proposal.State.SCHEDULED);
+    }
+
+    @Test
+    void approvalsEmptyTheCatalogOnlyWithAConfirmation() {
+        cluster.upsert("horn");
+        RuleSet export = getRules();
+        RuleChange withoutIvory = RuleChange.mergeRules(export, createRules("horn"));
+        long firstId = fixture.propose(encodeChange(RuleChange.mergeRules(export, createRules("ivory"))), null);
+        long secondId = fixture.propose(encodeChange(withoutIvory), null);
+        long confirmedId = fixture.propose(encodeChange(withoutIvory.withAllowMassDelete(true)), null);
+        fixture.approve(firstId);
+
+        assertConflict(createApproval(secondId, ""), "deletes 1 of 1 rules");
+        fixture.approve(confirmedId);
+        assertThat(fixture.listRuleIds()).isEmpty();
+    }
+
+    @Test
+    void emptyFileNeedsAConfirmationAlsoIfItsMergeKeepsALaterRule() {
+        RuleSet export = getRules();
+        cluster.upsert("horn");
+
+        cluster.assertRefused(
+                encodeChange(RuleChange.mergeRules(export, List.of())),
+                ErrorCode.CONFIRMATION_REQUIRED,
+                "deletes 1 of 2 rules");
+    }
+
+    @Test
+    void upsertNarrowsAnotherTokensRuleOnlyWithABaseVersion() {
+        CatalogRequest narrowing = createEdit(createRule("ivory", "tusk"));
+        assertConflict(narrowing, "version 1 by admin changed \"ivory\"");
+        fixture.callSuccessfully(editOptions(narrowing, options -> options.setBaseVersion(1)), BOB);
+
+        fixture.callSuccessfully(createEdit(createRule("ivory", "mammoth")), BOB);
+        fixture.callSuccessfully(createEdit(createRule("ivory", "tusk"), createRule("moved", "mammoth")), ALICE);
+        assertConflict(createEdit(createRule("ivory", "mammoth")), "version 4 by alice");
+    }
+
+    @Test
+    void sourceImportDropsAnotherTokensManualBanOnlyWithABaseVersion() {
+        fixture.callSuccessfully(createFeed("a", "b"), ALICE);
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        fixture.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), ALICE);
+
+        assertConflict(createFeed("a"), "another token has edited: version 4 by alice");
+        fixture.callSuccessfully(createFeed("a", "manual"), BOB);
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        assertThat(fixture.listRuleIds()).containsExactly("a", "ivory");
+    }
+
+    @Test
+    void catalogThatLostItsRulesStartsANewHistoryOnlyWithBaseVersionZero() {
+        fixture.loseCatalog(/* keepsWitnesses= */ true);
+        RuleChange file = RuleChange.replaceSource("", createRules("horn"));
+
+        cluster.assertRefused(encodeChange(file), ErrorCode.NO_RULE_VERSION, "--base-version 0");
+        cluster.assertRefused(toProposalRequest(encodeChange(file), null), ErrorCode.NO_RULE_VERSION, "has lost");
+        cluster.callSuccessfully(encodeChange(file.withBaseVersion(0L)));
+        assertThat(fixture.listRuleIds()).containsExactly("horn");
+    }
+
+    @Test
+    void refusesARepeatedIdInDelete() {
+        cluster.assertRefused(
+                encodeChange(RuleChange.of(List.of(), List.of("ivory", "ivory"))),
+                ErrorCode.INVALID_ARGUMENT,
+                "more than once");
+    }
+
+    private void assertConflict(CatalogRequest request, String messagePart) {
+        fixture.assertFails(request, BOB, ErrorCode.VERSION_CONFLICT, messagePart);
+    }
+
+    private RuleSet getRules() {
+        return cluster.getRules(GetRules.newBuilder());
+    }
+
+    private VersionInfo getInfo(long version) {
+        return cluster.callSuccessfully(CatalogCodec.encodeHistoryRequest(version + 1, 1))
+                .getHistory()
+                .getVersions(0);
+    }
+
+    private static CatalogRequest createEdit(Rule... rules) {
+        return encodeChange(RuleChange.of(List.of(rules), List.of()));
+    }
+
+    private static CatalogRequest createFeed(String... ids) {
+        return encodeChange(RuleChange.replaceSource("feed", createRules(ids)));
+    }
+
+    private static List<Rule> createRules(String... ids) {
+        return Stream.of(ids).map(id -> createRule(id, id)).toList();
+    }
+}
