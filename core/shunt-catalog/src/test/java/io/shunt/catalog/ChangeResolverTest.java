@@ -10,6 +10,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleChangePreview;
+import io.shunt.api.RuleMode;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -140,6 +141,36 @@ class ChangeResolverTest {
 
         publishChange(RuleChange.replaceSource("ofac", List.of(createList("feed", "Quorvane", 4_000))));
         assertConflict(RuleChange.replaceSource("ofac", List.of(createList("feed", "Quorvane", 3_999))), "spreadsheet");
+    }
+
+    @Test
+    void longListLosesItemsThatOnlyAShadowOrMilderRuleKeeps() {
+        upsertRules(createList("list", "Velmatek", 4_000));
+        Rule copy = createList("copy", "Velmatek", 4_000);
+
+        for (Rule weaker :
+                List.of(copy.withMode(RuleMode.SHADOW), new Rule("copy", Action.INSPECT, "", copy.conditions()))) {
+            assertConflict(
+                    RuleChange.mergeRules(
+                            getRules(), List.of(HORN, IVORY, createList("list", "Velmatek", 2_000), weaker)),
+                    "spreadsheet loses items: \"list\"");
+        }
+    }
+
+    @Test
+    void naAndIdNumbersNeedTheFinalization() {
+        var rule = new Rule(
+                "goods",
+                Action.BLOCK,
+                "",
+                Conditions.builder().unNumber("NA1993", "id 8000").build());
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(List.of(rule), List.of()));
+        var unfinalized = TestCluster.createUnfinalized(1, 1);
+
+        unfinalized.assertRefused(change, ErrorCode.VERSION_CONFLICT, "finalize-upgrade");
+        unfinalized.finalizeUpgrade();
+        unfinalized.callSuccessfully(change);
+        assertThat(unfinalized.getRules(GetRules.newBuilder()).rules()).containsExactly(rule);
     }
 
     @Test

@@ -1,9 +1,12 @@
 package io.shunt.rulefile;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.rules.RuleField;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * fields alone are no error, because some programs end every row with a separator.
  */
 final class RowShiftDetector {
+    private static final Set<RuleField> FREE_TEXT_CONDITIONS =
+            Set.of(RuleField.PARTY, RuleField.EXCEPT_PARTY, RuleField.KEYWORD);
+
     /** A row with surplus fields, in which the field at {@code index} directly follows another value. */
     private record Candidate(long lineNumber, List<String> fields, int index) {
         boolean startsWithSpace() {
@@ -24,6 +30,7 @@ final class RowShiftDetector {
     private int headerFieldCount;
     private int minFieldCount = Integer.MAX_VALUE;
     private int rowCount;
+    private int narrowedRowCount;
 
     RowShiftDetector(RuleTable table) {
         this.table = table;
@@ -43,18 +50,38 @@ final class RowShiftDetector {
         if (fields.size() <= table.getColumnCount() || fields.size() == headerFieldCount) {
             return;
         }
-        IntStream.range(1, table.getColumnCount())
+        List<Candidate> pairs = IntStream.range(1, table.getColumnCount())
                 .filter(index -> mayHoldSeparator(table.getField(index - 1))
                         && !isBlank(fields.get(index - 1))
                         && !isBlank(fields.get(index)))
                 .mapToObj(index -> new Candidate(lineNumber, fields, index))
-                .max(Comparator.comparing(Candidate::startsWithSpace).thenComparingInt(Candidate::index))
+                .toList();
+        narrowedRowCount += pairs.stream().anyMatch(this::mayNarrowRule) ? 1 : 0;
+        pairs.stream()
+                .max(Comparator.comparing(Candidate::startsWithSpace)
+                        .thenComparing(this::mayNarrowRule)
+                        .thenComparingInt(Candidate::index))
                 .ifPresent(candidates::add);
+    }
+
+    /** Returns whether the rest of a name, a keyword or a number would be a valid condition in the next column. */
+    private boolean mayNarrowRule(Candidate pair) {
+        RuleField first = requireNonNull(table.getField(pair.index() - 1));
+        RuleField second = table.getField(pair.index());
+        return second != null
+                && (first.getType() == RuleField.Type.INTEGER
+                        ? second.getType() == RuleField.Type.INTEGER
+                                && pair.fields().get(pair.index() - 1).matches("\\d{1,3}")
+                                && pair.fields().get(pair.index()).matches("\\d{3}")
+                        : FREE_TEXT_CONDITIONS.contains(first) && FREE_TEXT_CONDITIONS.contains(second));
     }
 
     void reportErrors(RuleCollector collector) {
         for (Candidate row : candidates) {
-            if (rowCount == 1 || row.fields().size() > minFieldCount || row.startsWithSpace()) {
+            if (rowCount == 1
+                    || narrowedRowCount == rowCount
+                    || row.fields().size() > minFieldCount
+                    || row.startsWithSpace()) {
                 collector.addError(
                         row.lineNumber(),
                         "the row has %d fields and the header %d, so %s and %s may be one value; put it in quotes, or remove the row's trailing separators"

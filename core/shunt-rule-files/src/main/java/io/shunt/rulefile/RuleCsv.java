@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** The CSV form of rules. */
 public final class RuleCsv {
-    private static final List<String> SEPARATORS = List.of(",", ";", "\t");
+    static final List<String> SEPARATORS = List.of(",", ";", "\t");
 
     /** An export has each of these only if a rule sets it. */
     private static final List<RuleField> OPTIONAL_COLUMNS = List.of(RuleField.MODE, RuleField.MATCH, RuleField.SOURCE);
@@ -80,7 +80,8 @@ public final class RuleCsv {
                 collector.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
-                !text.endsWith("\n") && !text.endsWith("\r"));
+                !text.endsWith("\n") && !text.endsWith("\r"),
+                /* isJson= */ false);
     }
 
     /** Returns the separator with which one of the first lines is a header. */

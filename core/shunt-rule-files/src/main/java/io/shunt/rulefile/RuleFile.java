@@ -6,6 +6,8 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonInput;
+import io.shunt.rules.RuleField;
+import io.shunt.rules.format.ListCell;
 import io.shunt.rules.format.RuleJson;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,7 +17,10 @@ import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
  */
 public record RuleFile(
-        List<Rule> rules, @Nullable Long version, @Nullable String digest, boolean lacksFinalLineBreak) {
+        List<Rule> rules,
+        @Nullable Long version,
+        @Nullable String digest,
+        boolean lacksFinalLineBreak,
+        boolean isJson) {
     public static final int MAX_BYTES = 256 << 20;
 
     private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
@@ -45,6 +54,34 @@ public record RuleFile(
             return parse(content, scorerNames);
         } catch (ShuntException e) {
             throw new ShuntException(e.getCode(), file + ": " + e.getMessage().replace("\n", "\n  "));
+        }
+    }
+
+    /**
+     * Throws {@link ShuntException} if an element of a JSON array may hold several items. An export can have such an item, so one
+     * that the same rule of {@code storedRules} has is accepted. The supplier is called only if there is such an element.
+     */
+    public void checkArrayElements(Supplier<List<Rule>> storedRules) {
+        Map<String, Rule> storedById = null;
+        for (Rule rule : isJson ? rules : List.<Rule>of()) {
+            for (RuleField field : List.of(RuleField.PARTY, RuleField.KEYWORD)) {
+                for (String item : field.getValues(rule)) {
+                    String separator = ListCell.findAmbiguousSeparator(field, RuleField.strip(item));
+                    if (separator == null) {
+                        continue;
+                    }
+                    if (storedById == null) {
+                        storedById = storedRules.get().stream().collect(Collectors.toMap(Rule::id, stored -> stored));
+                    }
+                    Rule stored = storedById.get(rule.id());
+                    if (stored == null || !field.getValues(stored).contains(item)) {
+                        throw ShuntException.invalidArgument(
+                                "rule %s: %s=%s may be one item or several; make each an element of the array, or replace the %s with a space"
+                                        .formatted(
+                                                RuleField.quote(rule.id()), field, RuleField.quote(item), separator));
+                    }
+                }
+            }
         }
     }
 
@@ -98,7 +135,7 @@ public record RuleFile(
     /** Reads the shape of {@code GET /v1/rules}, or its array alone. */
     private static RuleFile readJson(JsonInput input, List<String> scorerNames) {
         if (input.isArray()) {
-            return new RuleFile(readJsonRules(input, scorerNames), null, null, false);
+            return new RuleFile(readJsonRules(input, scorerNames), null, null, false, true);
         }
         Long version = null;
         String digest = null;
@@ -112,7 +149,7 @@ public record RuleFile(
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new RuleFile(input.requireField("rules", rules), version, digest, false);
+        return new RuleFile(input.requireField("rules", rules), version, digest, false, true);
     }
 
     private static List<Rule> readJsonRules(JsonInput input, List<String> scorerNames) {

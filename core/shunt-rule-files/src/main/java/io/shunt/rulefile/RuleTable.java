@@ -7,8 +7,10 @@ import io.shunt.rules.RuleField;
 import io.shunt.rules.format.ListCell;
 import io.shunt.rules.format.RuleBuilder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.poi.ss.util.CellAddress;
@@ -32,6 +34,9 @@ final class RuleTable {
 
     private static final Pattern BASE_VERSION_HEADER = Pattern.compile(BASE_VERSION_PREFIX + "(\\d{1,18})");
     private static final Pattern BASE_DIGEST_HEADER = Pattern.compile(BASE_DIGEST_PREFIX + "(\\p{XDigit}{16})");
+
+    private static final Set<String> NOTE_HEADERS = Set.of("notes", "remark", "remarks", "comment", "comments");
+    private static final Pattern ACTION = Pattern.compile("(?i)block|inspect");
 
     private final RuleCollector collector;
     private final boolean commaGroupsDigits;
@@ -83,15 +88,18 @@ final class RuleTable {
             collector.add(position, () -> parseRule(rowIndex, cells));
         } else if (isHeader(cells)) {
             parseHeader(position, cells);
-        } else if (cells.stream().map(RuleField::strip).anyMatch(cell -> cell.matches("(?i)block|inspect"))) {
+        } else if (cells.stream()
+                .map(RuleField::strip)
+                .anyMatch(cell -> ACTION.matcher(cell).matches())) {
             // Sorting a sheet can move its header down, and skipping the rows above it would delete those rules.
             throw collector.createError(position, "found a rule above the header row");
         }
     }
 
     private void parseHeader(long position, List<String> cells) {
+        Set<String> headers = new HashSet<>();
         for (String cell : cells) {
-            RuleField field = findField(cell);
+            RuleField field = NOTE_HEADERS.contains(normalizeHeader(cell)) ? RuleField.NOTE : findField(cell);
             Matcher versionHeader = BASE_VERSION_HEADER.matcher(normalizeHeader(cell));
             Matcher digestHeader = BASE_DIGEST_HEADER.matcher(normalizeHeader(cell));
             if (versionHeader.matches() && baseVersion == null) {
@@ -104,7 +112,7 @@ final class RuleTable {
                         "unknown header %s in column %d, expected one of %s"
                                 .formatted(RuleField.quote(cell), columns.size() + 1, RuleField.ALL));
             }
-            if (field != null && columns.contains(field)) {
+            if (field != null && !headers.add(normalizeHeader(cell))) {
                 throw collector.createError(position, "duplicate header " + RuleField.quote(cell));
             }
             columns.add(field);
@@ -125,15 +133,39 @@ final class RuleTable {
                     .formatted(cells.size(), columns.size()));
         }
         RuleBuilder builder = new RuleBuilder();
+        List<String> notes = new ArrayList<>();
         for (int index = 0; index < cells.size(); index++) {
             try {
-                parseCell(index, cells.get(index), builder);
+                checkNoEnclosedRow(index, cells.get(index));
+                parseCell(index, cells.get(index), builder, notes);
                 checkNotContinuation(cells, index);
             } catch (ShuntException e) {
                 throw ShuntException.invalidArgument(e.getMessage() + " (" + formatAddress(rowIndex, index) + ")");
             }
         }
+        builder.setText(RuleField.NOTE, String.join("; ", notes));
         return builder.build();
+    }
+
+    /** Two stray quotes in a CSV file, such as ditto marks, make the rows between them one cell. A spreadsheet keeps that cell. */
+    private void checkNoEnclosedRow(int columnIndex, String cell) {
+        if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+            return;
+        }
+        int actionIndex = columns.indexOf(RuleField.ACTION);
+        for (String separator : RuleCsv.SEPARATORS) {
+            boolean hasRow = (separator.repeat(columnIndex) + cell)
+                    .lines()
+                    .map(line -> line.split(separator, -1))
+                    .anyMatch(fields -> fields.length > Math.max(actionIndex, 1)
+                            && ACTION.matcher(RuleField.strip(fields[actionIndex]))
+                                    .matches());
+            if (hasRow) {
+                throw ShuntException.invalidArgument(
+                        "the cell %s encloses the row of another rule; remove the stray quotes around it, or its line breaks if it is one value"
+                                .formatted(RuleField.quote(cell)));
+            }
+        }
     }
 
     /** An unquoted comma moves the rest of a name or keyword into the next column, where it narrows the rule. */
@@ -158,7 +190,7 @@ final class RuleTable {
         }
     }
 
-    private void parseCell(int columnIndex, String cell, RuleBuilder builder) {
+    private void parseCell(int columnIndex, String cell, RuleBuilder builder, List<String> notes) {
         String text = CellText.parseText(cell);
         if (text.isEmpty()) {
             return;
@@ -170,7 +202,13 @@ final class RuleTable {
         }
         CellText.requireUnconverted(field, cell);
         switch (field.getType()) {
-            case TEXT -> builder.setText(field, text);
+            case TEXT -> {
+                if (field == RuleField.NOTE) {
+                    notes.add(text);
+                } else {
+                    builder.setText(field, text);
+                }
+            }
             case INTEGER -> builder.setInteger(field, CellText.parseInteger(field, text, commaGroupsDigits));
             case LIST -> builder.setItems(field, ListCell.parse(field, text));
         }

@@ -83,7 +83,11 @@ final class RuleWorkbook {
                 .forEach(range -> fillMergedRange(sheet, range));
         sheet.rows().forEach(this::addRow);
         return new RuleFile(
-                collector.getRules(), table.getBaseVersion(), table.getBaseDigest(), /* lacksFinalLineBreak= */ false);
+                collector.getRules(),
+                table.getBaseVersion(),
+                table.getBaseDigest(),
+                /* lacksFinalLineBreak= */ false,
+                /* isJson= */ false);
     }
 
     /** Gives each row of {@code range} the value that the merged cell displays, which is that of its first cell. */
@@ -138,6 +142,19 @@ final class RuleWorkbook {
             throw ShuntException.invalidArgument("has the number " + cell.value());
         }
         ExcelNumberFormat format = cell.format();
+        boolean isHidden = (cell.value() == 0 && cell.sheetHidesZeros())
+                || NumberFormats.mayHideValue(format.getFormat(), cell.value());
+        if (isHidden && field == RuleField.NOTE) {
+            return "";
+        }
+        String stored = new BigDecimal(cell.value(), DISPLAY_PRECISION)
+                .stripTrailingZeros()
+                .toPlainString();
+        if (isHidden || (field != RuleField.NOTE && NumberFormats.mayScaleValue(format.getFormat(), cell.value()))) {
+            throw ShuntException.invalidArgument(
+                    "holds %s, which the sheet or the number format %s %s; clear the cell, or format it as text and type the value again"
+                            .formatted(stored, RuleField.quote(format.getFormat()), isHidden ? "hides" : "scales"));
+        }
         if (format.getIdx() == 0 && cell.value() == (long) cell.value()) {
             return Long.toString((long) cell.value());
         }
@@ -148,9 +165,6 @@ final class RuleWorkbook {
         if (DateUtil.isADateFormat(format.getIdx(), format.getFormat())) {
             throw ShuntException.invalidArgument(describeDate(displayed));
         }
-        String stored = new BigDecimal(cell.value(), DISPLAY_PRECISION)
-                .stripTrailingZeros()
-                .toPlainString();
         // A format can add what the stored number lacks, as in 0507.10 and 96%, but it can also round.
         boolean displaysAllDigits = extractDigits(displayed).startsWith(extractDigits(stored));
         if (PLAIN_NUMBER.matcher(displayed).matches()) {

@@ -18,7 +18,7 @@ record Worksheet(
     record TextCell(String text) implements Cell {}
 
     /** Dates and percentages are numbers too; only {@code format} tells them apart. */
-    record NumberCell(double value, ExcelNumberFormat format) implements Cell {}
+    record NumberCell(double value, ExcelNumberFormat format, boolean sheetHidesZeros) implements Cell {}
 
     /** A cell whose value is unknown. {@code problem} completes a sentence that starts with the cell's address. */
     record InvalidCell(String problem) implements Cell {}

@@ -57,6 +57,11 @@ final class WorksheetParser {
     private final Map<Integer, ExcelNumberFormat> formatByStyleIndex = new HashMap<>();
     private boolean hasOutdatedResults;
 
+    /** The ranges of the array and data table formulas that reach the current row. Only their first cell stores the formula. */
+    private final List<CellRangeAddress> formulaRanges = new ArrayList<>();
+
+    private boolean hidesZeros;
+
     private WorksheetParser(SharedStrings sharedStrings, @Nullable Styles styles) {
         this.sharedStrings = sharedStrings;
         this.styles = styles;
@@ -112,10 +117,14 @@ final class WorksheetParser {
         Worksheet sheet = new Worksheet(name, new TreeMap<>(), new ArrayList<>());
         int rowIndex = -1;
         int columnIndex = -1;
+        formulaRanges.clear();
+        hidesZeros = false;
         while (findNextElement(xml, "worksheet")) {
             // A row or cell without a reference follows its predecessor.
             String reference = getAttribute(xml, "r", "");
             switch (xml.getLocalName()) {
+                case "sheetView" ->
+                    hidesZeros |= getAttribute(xml, "showZeros", "1").matches("0|false");
                 case "row" -> {
                     rowIndex = reference.isEmpty() ? rowIndex + 1 : Integer.parseInt(reference) - 1;
                     columnIndex = -1;
@@ -123,7 +132,7 @@ final class WorksheetParser {
                 case "c" -> {
                     columnIndex = reference.isEmpty() ? columnIndex + 1 : new CellAddress(reference).getColumn();
                     Objects.checkIndex(columnIndex, SpreadsheetVersion.EXCEL2007.getMaxColumns());
-                    Cell cell = parseCell(xml);
+                    Cell cell = parseCell(xml, rowIndex, columnIndex);
                     if (cell != null) {
                         sheet.rows()
                                 .computeIfAbsent(rowIndex, _ -> new TreeMap<>())
@@ -137,16 +146,23 @@ final class WorksheetParser {
         return sheet;
     }
 
-    private @Nullable Cell parseCell(XMLStreamReader xml) throws XMLStreamException {
+    private @Nullable Cell parseCell(XMLStreamReader xml, int rowIndex, int columnIndex) throws XMLStreamException {
         String type = getAttribute(xml, "t", "n");
         int styleIndex = Integer.parseInt(getAttribute(xml, "s", "0"));
-        boolean hasFormula = false;
+        formulaRanges.removeIf(range -> range.getLastRow() < rowIndex);
+        boolean hasFormula = formulaRanges.stream().anyMatch(range -> range.isInRange(rowIndex, columnIndex));
         boolean hasValue = false;
         boolean isPhonetic = false;
         StringBuilder text = new StringBuilder();
         while (findNextElement(xml, "c")) {
             switch (xml.getLocalName()) {
-                case "f" -> hasFormula = true;
+                case "f" -> {
+                    hasFormula = true;
+                    String range = getAttribute(xml, "ref", "");
+                    if (getAttribute(xml, "t", "").matches("array|dataTable") && !range.isEmpty()) {
+                        formulaRanges.add(CellRangeAddress.valueOf(range));
+                    }
+                }
                 // Phonetic runs follow all the runs of the text itself.
                 case "rPh" -> isPhonetic = true;
                 case "v", "t" -> {
@@ -176,7 +192,8 @@ final class WorksheetParser {
             case "n" ->
                 new NumberCell(
                         Double.parseDouble(value),
-                        formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat));
+                        formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat),
+                        hidesZeros);
             case "d" -> new InvalidCell(RuleWorkbook.describeDate(value));
             default -> new InvalidCell("has the error " + RuleField.quote(value));
         };

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -285,6 +286,43 @@ class RuleFileTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            keyword | ivory, rhino horn
+            party   | Velmatek; Quorvane
+            """)
+    void rejectsAnArrayElementThatMayBeSeveralItemsUnlessItsRuleHasIt(String field, String item) {
+        RuleFile file = RuleFile.parse(
+                "[{\"id\": \"a\", \"action\": \"block\", \"%s\": [\"%s\"]}]"
+                        .formatted(field, item)
+                        .getBytes(UTF_8),
+                SCORERS);
+
+        assertThatThrownBy(() -> file.checkArrayElements(List::of)).hasMessageContaining("one item or several");
+        assertThatCode(() -> file.checkArrayElements(file::rules)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,action,keyword,note\na,block,ivory,\"\nb,block,horn,\"\n",
+                "id;action;keyword;note\r\na;block;ivory;\"\r\nb;inspect;horn;x\r\nc;block;jade;\"\r\n",
+                "id,note,action,keyword\na,\",block,ivory\nb,\",block,horn\n"
+            })
+    void rejectsRowsBetweenTwoStrayQuotes(String csv) {
+        assertRejected(csv.getBytes(UTF_8), "encloses the row of another rule");
+    }
+
+    @Test
+    void readsColumnsOfRemarksAsTheNote() {
+        String csv =
+                "id,action,keyword,note,Remarks\na,block,x,,\"Checked:\nblock it, then inspect\"\nb,block,y,first,second\n";
+
+        assertThat(parse(csv.getBytes(UTF_8)))
+                .extracting(Rule::note)
+                .containsExactly("Checked:\nblock it, then inspect", "first; second");
+    }
+
     @Test
     void readsAJsonStringThatResemblesADate() {
         String json = "[{\"id\": \"a\", \"action\": \"block\", \"keyword\": \"7783-06-4\"}]";
@@ -320,6 +358,8 @@ class RuleFileTest {
     @ValueSource(
             strings = {
                 "id,action,party,keyword\nz,block,x,\na,block,Acme Co.,Ltd.,\n",
+                "id,action,party,keyword\nz,block,TARVELLI,Osvin,\na,block,MORVIK,Anna,\n",
+                "id,action,min_weight_g,max_weight_g\nz,block,2,500,\na,block,1,200,\n",
                 "\nid,action,party,keyword\na,block,Acme Co., Ltd.,\n",
                 "\nid,action,party,keyword\na,block,Acme Co.,Ltd.,\n",
                 "\nid,action,party,keyword\na,block,Acme Co.,Ltd.,\nz,block,x,\n",

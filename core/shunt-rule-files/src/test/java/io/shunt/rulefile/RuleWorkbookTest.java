@@ -21,6 +21,7 @@ import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each workbook has two rules, and the cell under test is D2. */
 class RuleWorkbookTest {
@@ -53,6 +54,8 @@ class RuleWorkbookTest {
             hs_prefix;    8471.3091;  0000.0000;  8471.3091
             un_number;    4;          \\U\\N0000; UN0004
             min_weight_g; 1200;       #,##0.00;   1200
+            max_value_cents; 0;       #,##0;      0
+            max_value_cents; 0;       General;    0
             note;         46579;      yyyy-mm-dd; 2027-07-11
             """)
     void readsFormattedNumber(String field, double value, String format, String expected) throws IOException {
@@ -92,6 +95,47 @@ class RuleWorkbookTest {
     void rejectsCellWithoutUsableValue(String xml, String expectedMessage) {
         assertThatThrownBy(() -> readValues(createWithCell("min_weight_g", xml), "min_weight_g"))
                 .hasMessageContaining("row 2: cell D2 " + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            max_weight_g | 0    | #,###                     | hides
+            party        | 0    | 0;-0;;@                   | hides
+            max_weight_g | 0    | #,##0;-#,##0;\\-           | hides
+            max_weight_g | 0    | _-* #,##0_-;-0;_-* \\-??_- | hides
+            max_weight_g | 0    | General;General;          | hides
+            max_weight_g | 0    | [=0] ;General             | hides
+            max_weight_g | 500  | ;;;                       | hides
+            min_weight_g | 5000 | #,##0,                    | scales
+            min_weight_g | 5000 | 0.0,,                     | scales
+            """)
+    void rejectsNumberThatItsFormatHidesOrScales(String field, double value, String format, String expectedMessage) {
+        assertThatThrownBy(() -> readValues(createWithNumber(field, value, format), field))
+                .hasMessageContainingAll("cell D2 holds", expectedMessage);
+    }
+
+    @Test
+    void rejectsZeroThatTheSheetHidesUnlessItIsANote() throws IOException {
+        Consumer<Worksheet> editor = sheet -> sheet.value(1, 3, 0);
+        byte[] condition = replaceXml(createWorkbook("party", editor), "<sheetView ", "<sheetView showZeros=\"0\" ");
+        byte[] note = replaceXml(createWorkbook("note", editor), "<sheetView ", "<sheetView showZeros=\"0\" ");
+
+        assertThatThrownBy(() -> readValues(condition, "party")).hasMessageContaining("cell D2 holds 0");
+        assertThat(readValues(note, "note")).containsExactly("", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"array", "dataTable"})
+    void rejectsResultZeroInALaterCellOfAFormulasRange(String type) throws IOException {
+        byte[] workbook = replaceXml(
+                createWorkbook("max_weight_g", sheet -> {
+                    sheet.value(1, 3, 500);
+                    sheet.value(2, 3, 0);
+                }),
+                "<v>500</v>",
+                "<f t=\"" + type + "\" ref=\"D2:D1048576\">Feed!B:B</f><v>500</v>");
+
+        assertThatThrownBy(() -> readValues(workbook, "max_weight_g")).hasMessageContaining("cell D3 has a formula");
     }
 
     @Test

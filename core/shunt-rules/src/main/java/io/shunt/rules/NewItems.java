@@ -23,6 +23,13 @@ final class NewItems {
 
     private static final Pattern NAME_SEPARATOR = Pattern.compile("(?i)[,，]|\\h(?:and|or|[&+–—-])\\h");
 
+    /** What people and programs write for an empty cell. */
+    private static final Pattern PLACEHOLDER = Pattern.compile(
+            "(?i)[(<]?(?:n/a|n\\.a\\.|na|nan|null|nil|none|blank|empty|undefined|not applicable|tbd|any|all)[)>]?|\\\\N|0");
+
+    private static final String PLACEHOLDER_PROBLEM =
+            "looks like a placeholder for no value, and would keep the rule's other conditions from matching; remove it, or append a period if it is meant";
+
     private NewItems() {}
 
     /** Throws {@link io.shunt.api.ShuntException} for an item of {@code rule} that its {@code storedRule} lacks. */
@@ -34,12 +41,26 @@ final class NewItems {
                             .map(RuleField::strip)
                             .toList());
             for (String item : field.getValues(rule)) {
-                String problem = storedItems.contains(RuleField.strip(item)) ? null : findProblem(field, item);
+                String problem = storedItems.contains(RuleField.strip(item))
+                        ? null
+                        : isPlaceholder(rule, field) ? PLACEHOLDER_PROBLEM : findProblem(field, item);
                 if (problem != null) {
                     throw field.createError(item, problem);
                 }
             }
         }
+    }
+
+    /** Returns whether the field's only item is a placeholder, and the rule has another condition. */
+    private static boolean isPlaceholder(Rule rule, RuleField field) {
+        List<String> items = field.getValues(rule);
+        return items.size() == 1
+                && PLACEHOLDER.matcher(RuleField.strip(items.getFirst())).matches()
+                && RuleField.ALL.stream()
+                        .anyMatch(other -> other != field
+                                && other != RuleField.MATCH
+                                && other.isCondition()
+                                && !other.getValues(rule).isEmpty());
     }
 
     private static @Nullable String findProblem(RuleField field, String item) {

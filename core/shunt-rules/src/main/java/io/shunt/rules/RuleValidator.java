@@ -16,6 +16,8 @@ public final class RuleValidator {
 
     private static final Pattern SOURCE_NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._-]{0,63}");
 
+    private static final Pattern NA_OR_ID = Pattern.compile("(?i)NA|ID");
+
     private RuleValidator() {}
 
     /** Throws {@link ShuntException} unless {@code source} is a valid name of a source. */
@@ -38,6 +40,12 @@ public final class RuleValidator {
         } catch (ShuntException e) {
             throw addRuleId(rule, e);
         }
+    }
+
+    /** Returns whether a {@code un_number} of the valid {@code rule} starts with NA or ID, which release 0.5.0 cannot compile. */
+    public static boolean hasNaOrIdNumber(Rule rule) {
+        return rule.conditions().unNumber().stream()
+                .anyMatch(item -> NA_OR_ID.matcher(item).find());
     }
 
     static CompiledConditions compile(Rule rule, List<String> scorerNames) {

@@ -28,7 +28,8 @@ final class Terms {
 
     private static final int KIND_BITS = 3;
     private static final int KIND_MASK = (1 << KIND_BITS) - 1;
-    private static final Pattern UN_NUMBER_PATTERN = Pattern.compile("(?i)\\h*(?:UN[\\h.-]*)?([0-9]{1,4})\\h*");
+    private static final Pattern UN_NUMBER_PATTERN =
+            Pattern.compile("(?i)\\h*(?:(?:UN|NA|ID)[\\h.-]*)?([0-9]{1,4})\\h*");
 
     /** In order of their field numbers, which are consecutive. */
     static final List<String> OPTIONAL_FIELDS = List.of(
@@ -109,7 +110,8 @@ final class Terms {
     static long parseUnNumber(String item) {
         Matcher matcher = UN_NUMBER_PATTERN.matcher(item);
         if (!matcher.matches()) {
-            throw RuleField.UN_NUMBER.createError(item, "is invalid, expected 1 to 4 digits, with or without \"UN\"");
+            throw RuleField.UN_NUMBER.createError(
+                    item, "is invalid, expected 1 to 4 digits, with or without \"UN\", \"NA\" or \"ID\"");
         }
         return create(UN_NUMBER, Integer.parseInt(matcher.group(1)));
     }

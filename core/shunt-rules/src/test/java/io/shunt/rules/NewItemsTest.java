@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NewItemsTest {
     @ParameterizedTest
@@ -59,6 +61,25 @@ class NewItemsTest {
     void acceptsAnOrdinaryItem(RuleField field, String item) {
         assertThatCode(() -> RuleValidator.validateNewItems(createRule(field, item), null))
                 .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"N/A", "n.a.", "NULL", "nan", "None", "<NA>", "(blank)", "0"})
+    void refusesAPlaceholderThatWouldDisableAnotherCondition(String placeholder) {
+        for (Conditions.Builder conditions : List.of(
+                Conditions.builder().party(placeholder).keyword("ivory"),
+                Conditions.builder().keyword(placeholder).origin("IR"))) {
+            var rule = new Rule("a", Action.BLOCK, "", conditions.build());
+
+            assertThatThrownBy(() -> RuleValidator.validateNewItems(rule, null)).hasMessageContaining("placeholder");
+            assertThatCode(() -> RuleValidator.validateNewItems(rule, rule)).doesNotThrowAnyException();
+        }
+        var meant = new Rule(
+                "a",
+                Action.BLOCK,
+                "",
+                Conditions.builder().party(placeholder + ".").origin("IR").build());
+        assertThatCode(() -> RuleValidator.validateNewItems(meant, null)).doesNotThrowAnyException();
     }
 
     private static Rule createRule(RuleField field, String... items) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
+import io.shunt.api.RuleSet;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.rulefile.RuleFile;
@@ -51,6 +52,11 @@ final class ImportCommand implements Callable<Integer> {
         }
         try (Catalog catalog = new Catalog(connection)) {
             RuleFile file = RuleFile.read(path, catalog.getScorerNames());
+            // The first version can be another cluster's export, whose items that cluster has accepted.
+            file.checkArrayElements(() -> {
+                RuleSet active = catalog.getActiveOrEmptyRules();
+                return active.version() == 0 && file.digest() != null ? file.rules() : active.rules();
+            });
             var kind =
                     new RuleChange.Replacement(requireNonNullElse(source, ""), requireNonNullElse(file.digest(), ""));
             CatalogRequest.Builder request =

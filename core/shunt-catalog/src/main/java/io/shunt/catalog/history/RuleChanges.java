@@ -239,7 +239,7 @@ public final class RuleChanges {
                 : MatchingVersion.fromNumber(state.getMatchingVersion(base.version()));
         var compiledRules = new CompiledRules(scorerNames, matchingVersion, delta.getUpsertsCount());
         var sizes = new CompiledSizes(base.rules(), compiledRules, base.cache());
-        change.getEntries().forEach(entry -> compileEntry(entry, sizes, restoresStoredRules));
+        change.getEntries().forEach(entry -> compileEntry(state, entry, sizes, restoresStoredRules));
         long compiledBytes =
                 sizes.checkVersion(state.getVersion(base.version()).getCompiledBytes(), restoresStoredRules);
 
@@ -265,10 +265,14 @@ public final class RuleChanges {
         return (compiled == null ? command : command.setCompiledDelta(compiled)).build();
     }
 
-    private static void compileEntry(ResolvedChange.Entry entry, CompiledSizes sizes, boolean isStoredRule) {
+    private static void compileEntry(
+            CatalogState state, ResolvedChange.Entry entry, CompiledSizes sizes, boolean isStoredRule) {
         if (!entry.after().isEmpty()) {
             Rule rule = CatalogCodec.decodeRule(entry.after());
             sizes.addRule(rule, entry.after());
+            if (RuleValidator.hasNaOrIdNumber(rule)) {
+                FeatureGate.V0_6.requireOpen(state.topology(), "a un_number with NA or ID");
+            }
             if (!isStoredRule) {
                 RuleValidator.validateNewItems(
                         rule, entry.before().isEmpty() ? null : CatalogCodec.decodeRule(entry.before()));

@@ -137,7 +137,7 @@ public final class ListCell {
     }
 
     /** Returns the description of a character that may or may not end an item, or null. */
-    private static @Nullable String findAmbiguousSeparator(RuleField field, String item) {
+    public static @Nullable String findAmbiguousSeparator(RuleField field, String item) {
         Matcher separator = getSyntax(field).ambiguousSeparator().matcher(item);
         return separator.find() && !(field == RuleField.HS_PREFIX && HsPrefixes.isSingleCode(item))
                 ? describeSeparator(separator.group())
