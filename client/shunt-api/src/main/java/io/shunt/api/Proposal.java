@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param proposer the name of a token, as are {@code approver} and {@code rejecter}, which are empty until then
  * @param activateAt the earliest time at which it becomes a version, or null
  * @param baseVersion the version against which its diff was resolved, or 0 before the first
- * @param reason why it is conflicted or rejected, or empty
+ * @param reason why it is held for a new approval, conflicted or rejected, or empty
  * @param version the version that it became, or null unless it is applied
  */
 public record Proposal(

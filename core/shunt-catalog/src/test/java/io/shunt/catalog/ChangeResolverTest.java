@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.rules.RuleDiff;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,6 +125,15 @@ class ChangeResolverTest {
         upsertRules(URGENT);
         cluster.callSuccessfully(createLocalImport(HORN));
         assertThat(getRules().rules()).containsExactly(HORN);
+    }
+
+    @Test
+    void localImportUnderASharedTokenDeletesAColleaguesBan() {
+        upsertRules(URGENT);
+
+        cluster.call(createLocalImport(HORN, IVORY));
+
+        KnownIssue.expectFailure("urgent", () -> assertThat(getRules().rules()).contains(URGENT));
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.shunt.protocol.codec.ProposalCodec;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -116,6 +117,20 @@ class ProposalRecoveryTest {
         cluster.assertRefused(createUpsert("direct"), ErrorCode.PERMISSION_DENIED, "require_approval=true");
         assertThat(fixture.listEvents().subList(0, events.size())).isEqualTo(events);
         assertThat(fixture.listEvents()).containsOnlyOnce("admin catalog_restored", "alice proposal_created 1");
+    }
+
+    @Test
+    void restoreIntoANewClusterKeepsRequireSecondOperator() {
+        fixture.callSuccessfully(
+                createSetting("require_second_operator", "true"),
+                TestCluster.createGrant("second", TokenRole.OPERATOR));
+        List<CatalogRequest> restore = ProposalFixture.createRestore(fixture.createBackup(), WITHOUT_SURVIVORS);
+        fixture.loseCatalog(/* keepsWitnesses= */ false);
+
+        restore.forEach(cluster::callSuccessfully);
+
+        assertThat(cluster.pin("coordinator-0").topology().getState().getRequireSecondOperator())
+                .isTrue();
     }
 
     @Test

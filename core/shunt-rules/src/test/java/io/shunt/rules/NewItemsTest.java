@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,18 @@ class NewItemsTest {
                 "",
                 Conditions.builder().party(placeholder + ".").origin("IR").build());
         assertThatCode(() -> RuleValidator.validateNewItems(meant, null)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PARTY | Velmatek, Quorvane
+            KEYWORD | ivory, rhino horn
+            HS_PREFIX | 8471.41
+            """)
+    void acceptsTwoItemsThatEqualAnOrdinaryOne(RuleField field, String item) {
+        KnownIssue.expectFailure(
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> RuleValidator.validateNewItems(createRule(field, item), null)));
     }
 
     private static Rule createRule(RuleField field, String... items) {

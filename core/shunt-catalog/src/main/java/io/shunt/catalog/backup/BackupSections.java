@@ -4,6 +4,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.audit.AuditLog;
 import io.shunt.catalog.proposal.Proposals;
 import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.ClusterState;
@@ -47,7 +48,7 @@ public final class BackupSections {
                 : command.setRestoredProposals(page.getProposals());
     }
 
-    /** Returns {@code state}'s topology with the backup's setting and the restored proposals, unless surviving nodes know later ones. */
+    /** Returns {@code state}'s topology with the backup's settings and the restored proposals, unless surviving nodes know later ones. */
     static ClusterState restoreApprovalState(CatalogState state, ClusterState backup) {
         ClusterState current = state.topology();
         if (Lineages.descendsFrom(current, backup)) {
@@ -55,6 +56,9 @@ public final class BackupSections {
         }
         return current.toBuilder()
                 .setRequireApproval(current.getRequireApproval() || backup.getRequireApproval())
+                // Release 0.5.0 would refuse every change of a cluster that has only one operator token.
+                .setRequireSecondOperator(current.getRequireSecondOperator()
+                        || (backup.getRequireSecondOperator() && FeatureGate.V0_6.isOpen(current)))
                 .setLastProposalId(Math.max(current.getLastProposalId(), backup.getLastProposalId()))
                 .clearPendingProposals()
                 .addAllPendingProposals(state.proposals().listPending().stream()

@@ -1,0 +1,14 @@
+# `require_second_operator` had four holes
+
+**Found by** the project's own list of caveats (N19).
+
+**Cause.** The guard covered only loading scorers, the repetition ignored the expiry, a recovery cleared the setting, and a scorer digest has 64 bits.
+
+**Fix.** An activation needs a second operator. A request records its token's lifetime, and a longer one is a new request. Comparing expiry times was rejected, because two operators who both ask for 30 days send different times.
+A recovery or restore keeps the setting, and the one remaining operator may create only the second operator's token alone.
+
+The digest stays open, and no fix was attempted. It names scorers in every task, score and decision record, and workers repack a version when they pass it on. A fix needs a full hash of the content in the topology, which each worker checks before loading. No test shows it, because that takes a real collision.
+
+**Tests.** Three tests in `TokenPolicyTest`, from `secondOperatorCannotExtendTheLifetimeOfARequestedToken` on, and `ProposalRecoveryTest.restoreIntoANewClusterKeepsRequireSecondOperator`.
+
+**Cost.** A rollback of scorers takes two operators under the setting. The lifetime and the recovery need cluster version 7.

@@ -1,0 +1,17 @@
+# Two items still imported as one
+
+**Found by** the project's own list of caveats (N10).
+
+**Cause.** Each input equals a valid one with another meaning.
+
+**Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. Three cases stay open:
+
+| Input | Why it is not refused |
+| --- | --- |
+| `["ivory, rhino horn"]` over HTTP or Java | Programs were told to use an array for one phrase, and the external contract accepts any phrase. The catalog cannot refuse it without also refusing the escaped cell. Matching each part would make `Horses, live` ban `live` |
+| The party `Velmatek, Quorvane` | It is the contract's `FAMILY, Given` |
+| `8471,41` typed with a decimal comma | The workbook stores the same bytes as for the existing code `8471.41` |
+
+**Tests.** `RuleFileTest.rejectsAnArrayElementThatMayBeSeveralItemsUnlessItsRuleHasIt` and `rejectsARowThatAnUnquotedSeparatorHasShifted`. `NewItemsTest.acceptsTwoItemsThatEqualAnOrdinaryOne` is an expected failure.
+
+**Cost.** A JSON file needs a space instead of the separator in a new phrase. A file whose data rows alone end with a separator is refused if each has a party directly before a keyword.
