@@ -121,7 +121,7 @@ public final class FollowCommand implements Callable<Integer> {
                 .withConsumer(consumer == null && outputDirectory != null ? "archive" : consumer);
         try (ShuntClient client = connection.createClient();
                 FeedSink sink = outputDirectory == null
-                        ? new StreamSink(spec.commandLine().getOut(), cursorFile)
+                        ? new StreamSink(spec.commandLine().getOut(), StreamSink::syncStandardOutput, cursorFile)
                         : new ArchiveSink(
                                 outputDirectory,
                                 (long) rotateMib << 20,

@@ -2,6 +2,7 @@ package io.shunt.cli.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FileDescriptor;
 import io.shunt.api.DecisionPage;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
@@ -13,16 +14,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the feed to standard output. After a crash, the last page can be repeated. */
 final class StreamSink implements FeedSink {
+    /** Makes the flushed output survive a power loss. */
+    interface OutputSync {
+        void syncOutput() throws IOException;
+    }
+
     private final PrintWriter output;
+    private final OutputSync outputSync;
     private final @Nullable Path cursorFile;
     private final @Nullable String savedCursor;
 
-    StreamSink(PrintWriter output, @Nullable Path cursorFile) throws IOException {
+    StreamSink(PrintWriter output, OutputSync outputSync, @Nullable Path cursorFile) throws IOException {
         this.output = output;
+        this.outputSync = outputSync;
         this.cursorFile = cursorFile;
         savedCursor = cursorFile != null && Files.exists(cursorFile)
                 ? Files.readString(cursorFile).strip()
                 : null;
+    }
+
+    /** A pipe or a terminal cannot be synced. */
+    static void syncStandardOutput() throws IOException {
+        if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+            FileDescriptor.out.sync();
+        }
     }
 
     @Override
@@ -42,6 +57,7 @@ final class StreamSink implements FeedSink {
             throw new IOException("cannot write to standard output");
         }
         if (cursorFile != null) {
+            outputSync.syncOutput();
             DurableFiles.replace(cursorFile, cursor + "\n");
         }
     }
