@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.cli.TestCluster;
 import io.shunt.node.config.ClusterSpec;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -25,6 +27,7 @@ class ConsoleFaultIT {
 
             checkEmptyCatalog(browser);
             TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+            checkParcelOfPausedReplicas(browser);
             checkLossOfAnotherCoordinator(browser);
             checkLossOfOwnCoordinator(browser);
             checkLossOfCatalog(browser);
@@ -39,6 +42,30 @@ class ConsoleFaultIT {
         assertThat(browser.getText("#error")).isEmpty();
         assertThat(browser.countElements(".pager [id$=-matches][aria-disabled=true]"))
                 .isEqualTo(2);
+        browser.click("nav a", "Overview");
+    }
+
+    private static void checkParcelOfPausedReplicas(Browser browser) throws Exception {
+        CLUSTER.getClient()
+                .store(
+                        List.of(Scan.builder("intake-0", "1", Instant.now(), "tusk")
+                                .build()),
+                        Duration.ofSeconds(10))
+                .join();
+        browser.click("nav a", "Parcels");
+        browser.submit("#parcel", " tusk ");
+        browser.waitForText("#parcel-scans", "intake-0");
+        browser.waitForText("#parcel-decisions", "None within the retention");
+
+        CLUSTER.getProcesses().pause("intake-0");
+        try {
+            browser.submit("#parcel", "tusk");
+            browser.waitForText("#parcel-gaps", "group-0");
+            assertThat(browser.getText("#parcel-decisions")).startsWith("Unknown");
+            assertThat(browser.getText("#parcel-scans")).startsWith("Unknown");
+        } finally {
+            CLUSTER.getProcesses().resume("intake-0");
+        }
         browser.click("nav a", "Overview");
     }
 

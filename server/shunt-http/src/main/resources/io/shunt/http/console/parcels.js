@@ -8,6 +8,9 @@ import {
 
 const COLOR_BY_VERDICT = {clear: 'green', inspect: 'amber', block: 'red'};
 
+/** Below the timeout of fetchJson, so that replicas which do not answer are a gap in the result. */
+const DEADLINE_MILLIS = 10_000;
+
 let latestSearch = null;
 let scans = [];
 
@@ -15,25 +18,38 @@ const formatShadowRules = row => [...row.shadow_rule_ids ?? [], ...row.shadow_tr
 
 const createRow = (...contents) => createElement('tr', {}, ...createCells(...contents.map(content => content ?? '')));
 
-function renderTable(id, headings, rows) {
-  replaceContent(id, rows.length > 0 ? createTable(headings, rows) : createPlaceholder('None within the retention.'));
+function renderTable(id, emptyText, headings, rows) {
+  replaceContent(id, rows.length > 0 ? createTable(headings, rows) : createPlaceholder(emptyText));
 }
 
 function renderHistory(history) {
+  const emptyText = history.gaps.length > 0
+    ? 'Unknown: none found, but the search has the gaps above.'
+    : 'None within the retention.';
   replaceContent('parcel-gaps', ...createGapNotices(history.gaps));
   scans = history.scans;
   setEnabled('match-parcel', scans.length > 0);
-  renderTable('parcel-decisions', ['Time', 'Type', 'Station', 'Verdict', 'Rules', 'Shadow rules', 'Version', 'Query'],
+  renderTable('parcel-decisions', emptyText, ['Time', 'Type', 'Station', 'Verdict', 'Rules', 'Shadow rules', 'Version', 'Query'],
     history.decisions.map(decision => createRow(
       decision.at, decision.type, decision.scan.station, createBadge(COLOR_BY_VERDICT[decision.verdict], decision.verdict),
       decision.rule_ids.join(', '), formatShadowRules(decision), decision.rule_version, decision.query_id)));
-  renderTable('parcel-scans', ['Time', 'Station', 'Shipper', 'Consignee', 'Destination', 'HS code', 'Description'],
+  renderTable('parcel-scans', emptyText, ['Time', 'Station', 'Shipper', 'Consignee', 'Destination', 'HS code', 'Description'],
     history.scans.map(scan => createRow(
       scan.scanned_at, scan.station, scan.shipper, scan.consignee, scan.destination, scan.hs_code, scan.description)));
 }
 
+/** A pasted id often has spaces or invisible characters around it. A parcel may really have those, so it is searched as typed too. */
+async function fetchHistory(text) {
+  const parcels = new Set([text, text.replace(/^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu, '') || text]);
+  const histories = await Promise.all([...parcels].map(
+    parcel => fetchJson(`v1/parcels/${encodeURIComponent(parcel)}`, {deadline_ms: DEADLINE_MILLIS})));
+  return histories.find(history => history.scans.length + history.decisions.length > 0)
+    ?? histories.find(history => history.gaps.length > 0)
+    ?? histories[0];
+}
+
 async function searchParcel() {
-  const search = fetchJson(`v1/parcels/${encodeURIComponent(getElement('parcel').value)}`);
+  const search = fetchHistory(getElement('parcel').value);
   latestSearch = search;
   ['parcel-decisions', 'parcel-matches', 'parcel-scans'].forEach(id => replaceContent(id));
   setEnabled('match-parcel', false);
@@ -47,7 +63,7 @@ async function searchParcel() {
 }
 
 function renderMatches(result) {
-  renderTable('parcel-matches', ['Station', 'Scan', 'Verdict', 'Matches', 'Shadow rules', 'Version'],
+  renderTable('parcel-matches', 'None within the retention.', ['Station', 'Scan', 'Verdict', 'Matches', 'Shadow rules', 'Version'],
     result.rows.map(row => createRow(
       row.station, row.id, createBadge(COLOR_BY_VERDICT[row.verdict], row.verdict),
       (row.matches ?? []).map(match => createElement('div', {class: 'wrap'}, `${match.rule_id}: ${match.field} has ${match.item}`)),
