@@ -42,7 +42,7 @@ final class BackgroundScreens implements AutoCloseable {
                 .putPositionNanosByGroupId(0, ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()))
                 .setPartitionCount(1)
                 .build();
-        readFeed(FeedCursors.encode(cursor));
+        readFeed(FeedCursors.encode(cursor, /* mayPack= */ false));
         Thread.ofPlatform().daemon().start(this::sendScreens);
     }
 

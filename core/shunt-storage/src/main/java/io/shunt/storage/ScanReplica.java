@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ScanSource;
 import io.shunt.protocol.SliceSource;
+import io.shunt.protocol.SliceSource.RowVisitor;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.metrics.Metrics;
@@ -158,7 +159,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.reader = new PageReader(store, disk, readExecutor, metrics);
         this.readHandler = new ReadHandler(store, this::findReadableReplica);
         this.historyHandler = new HistoryHandler(
-                store, new HistoryReader(context.loop(), store, disk, readExecutor), this::findReadableReplica);
+                context, store, new HistoryReader(store, disk, readExecutor), this::findReadableReplica);
         this.scrubber = new Scrubber(context, store, disk, scrubExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());

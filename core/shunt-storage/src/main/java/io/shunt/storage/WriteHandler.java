@@ -124,15 +124,19 @@ final class WriteHandler {
         sendReplies();
     }
 
-    /** Returns whether to store a row that is not a scan. One behind the horizon is stored, because it may be the only copy. */
+    /** Returns whether to store a row that is not a scan. One behind the horizon is stored, because it may be the only copy. A page of a recall job is not in the feed, so no fence affects it. */
     private boolean admitDecisionRow(
             GroupReplica replica, byte[] rows, int offset, TimeRange acceptedRange, WriteAck.Builder ack) {
         long feedNanos = Rows.getEpochNanos(rows, offset);
-        boolean isAccepted =
-                RetentionWindow.contains(acceptedRange, feedNanos) && store.feedHorizon.tryAdvanceClock(feedNanos);
+        boolean isAccepted = RetentionWindow.contains(acceptedRange, feedNanos)
+                && (DecisionRows.isPostdated(rows, offset)
+                        ? store.feedHorizon.isWithinLead(feedNanos)
+                        : store.feedHorizon.tryAdvanceClock(feedNanos));
         boolean counts = DecisionRows.isFence(rows, offset)
                 ? store.feedHorizon.tryFence(feedNanos)
-                : isAccepted && replica.knowsFeedHorizon() && feedNanos >= store.feedHorizon.getNanos();
+                : isAccepted
+                        && (DecisionRows.isRecallPage(rows, offset)
+                                || (replica.knowsFeedHorizon() && feedNanos >= store.feedHorizon.getNanos()));
         if (!counts) {
             ack.addRefusedFeedNanos(feedNanos);
         }
@@ -184,7 +188,8 @@ final class WriteHandler {
         replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
                 .setStorage(StorageMessage.newBuilder()
                         .setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos())
-                                .setWallTimeNanos(store.feedHorizon.getPresentNanos())))
+                                .setWallTimeNanos(store.feedHorizon.getPresentNanos())
+                                .setEarliestWallTimeNanos(store.feedHorizon.getEarliestNanos())))
                 .build()));
         replyByWriter.clear();
     }

@@ -1,5 +1,7 @@
 package io.shunt.decisionlog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.shunt.api.ErrorCode;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.codec.Failures;
@@ -15,9 +17,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The results that are too large for the event loop, or found no mapped file. The spool writes a file of each in turn. */
+/** The results that are too large for the event loop, found no mapped file, or preceded the registration of the run. The spool writes a file of each in turn. */
 final class BackgroundWrites {
     private static final int FRAMES_PER_FILE = 8;
+    private static final long REGISTRATION_POLL_NANOS = MILLISECONDS.toNanos(2);
+    private static final long NO_WRITE = Long.MAX_VALUE;
 
     /** The iterator is first, so that comparing two jobs never compares their verdicts. */
     private record Job(
@@ -33,7 +37,8 @@ final class BackgroundWrites {
     /** Only the spool's thread uses it. */
     private final FrameEncoder encoder = new FrameEncoder();
 
-    private boolean isWriting;
+    private long runningWriteMillis = NO_WRITE;
+    private Cancellable registrationTimer = () -> {};
 
     BackgroundWrites(EventLoop loop, Spool spool, SpoolFiles files) {
         this.loop = loop;
@@ -48,14 +53,24 @@ final class BackgroundWrites {
         return () -> jobs.remove(job);
     }
 
+    /** Returns the time of the records that are being written, or {@link Long#MAX_VALUE}. */
+    long getRunningWriteMillis() {
+        return runningWriteMillis;
+    }
+
     private void writeNextFile() {
-        if (isWriting || jobs.isEmpty()) {
+        if (runningWriteMillis != NO_WRITE || jobs.isEmpty()) {
             return;
         }
-        isWriting = true;
+        if (!spool.getRun().isRegistered()) {
+            registrationTimer.cancel();
+            registrationTimer = loop.schedule(REGISTRATION_POLL_NANOS, this::writeNextFile);
+            return;
+        }
         Job job = jobs.remove();
         jobs.add(job);
         long atMillis = loop.wallTimeMillis();
+        runningWriteMillis = atMillis;
         List<Frame> frames = new ArrayList<>();
         spool.writeFile(
                 () -> {
@@ -81,7 +96,7 @@ final class BackgroundWrites {
 
     /** {@code callback} is null if the job has further files. */
     private void finishFile(Job job, @Nullable Runnable callback) {
-        isWriting = false;
+        runningWriteMillis = NO_WRITE;
         Runnable action = callback != null && jobs.remove(job) ? callback : () -> {};
         writeNextFile();
         action.run();

@@ -5,14 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.decisionlog.spool.Spool;
+import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.query.execution.result.Decisions;
@@ -22,7 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the verdicts that one event loop sends to its callers: all those of a screen, and the flagged ones of a sweep or recall.
@@ -39,67 +44,61 @@ public final class DecisionLog implements Component, DecisionRecorder {
 
     private final EventLoop loop;
     private final Spool spool;
-    private final Consumer<LongConsumer> pinRuleVersion;
 
     private final SpoolFiles files;
     private final BackgroundWrites backgroundWrites;
     private final FrameEncoder encoder = new FrameEncoder();
     private final LongAdder recordCounter;
-    /** The disk is new, and no pin has shown yet whether an earlier disk can have had records. */
-    private boolean isLossUndecided;
+    /** Null except on the first event loop. */
+    private final @Nullable LossDetector lossDetector;
 
     private Cancellable timer = () -> {};
 
-    /** The writer must get each topology before this component. {@code pinRuleVersion} passes the active version, or 0, to its argument. */
+    /** The writer must get each topology before this component. {@code pinner} passes a new pin to its argument. */
     public DecisionLog(
-            NodeContext context,
-            Spool spool,
-            QuorumWriter writer,
-            FeedClock clock,
-            Consumer<LongConsumer> pinRuleVersion) {
+            NodeContext context, Spool spool, QuorumWriter writer, FeedClock clock, Consumer<Consumer<Pin>> pinner) {
         this.loop = context.loop();
         this.spool = spool;
-        this.pinRuleVersion = pinRuleVersion;
 
         files = new SpoolFiles(context, spool, writer, clock);
         backgroundWrites = new BackgroundWrites(loop, spool, files);
+        lossDetector =
+                LoopIds.getLoopIndex(context.nodeId()) == 0 ? new LossDetector(context, spool, files, pinner) : null;
         recordCounter = context.metrics().getCounter("decision_log_records_total");
     }
 
     @Override
     public void start() {
-        Spool.Leftovers leftovers = spool.getLeftovers();
-        switch (leftovers.loss()) {
-            case NONE -> {}
-            case UNCLEAN_STOP ->
-                files.addGap(
-                        leftovers.confirmedMillis(),
-                        "the coordinator crashed, wrote no log or lost files; after a crash, records are missing only if its machine or disk failed too");
-            case NEW_DISK -> {
-                isLossUndecided = true;
-                pinRuleVersion.accept(this::decideLoss);
-            }
+        if (lossDetector != null) {
+            lossDetector.start();
         }
         tick();
-    }
-
-    private void decideLoss(long ruleVersion) {
-        isLossUndecided = false;
-        if (ruleVersion != 0) {
-            files.addGap(
-                    0,
-                    "the coordinator started on an empty disk after the first rule version, so any earlier disk's unreplicated records are lost");
-        }
     }
 
     @Override
     public void onTopology(Topology topology) {
         files.getShipper().setTopology(topology);
+        if (lossDetector != null) {
+            lossDetector.setTopology(topology);
+        }
+    }
+
+    @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.STORAGE;
+    }
+
+    @Override
+    public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
+        if (lossDetector != null && envelope.getStorage().hasProgressReply() && sender.getTokenHash() == null) {
+            lossDetector.recordWitnessReply(
+                    sender.getId(), envelope.getStorage().getProgressReply());
+        }
     }
 
     @Override
     public boolean tryRecordNow(Decisions decisions) {
-        if (decisions.sizeBytes() > MAX_INLINE_BYTES) {
+        if (decisions.sizeBytes() > MAX_INLINE_BYTES || !spool.getRun().isRegistered()) {
             return false;
         }
         long atMillis = loop.wallTimeMillis();
@@ -143,10 +142,18 @@ public final class DecisionLog implements Component, DecisionRecorder {
         }
         OptionalLong backlogMillis =
                 byteCount > MAX_FINDING_BYTES ? OptionalLong.of(files.getConfirmedMillis()) : files.findBacklogMillis();
-        backlogMillis.ifPresent(millis -> report.addGaps(DecisionCodec.encodeGap(
-                millis == 0 ? null : Instant.ofEpochMilli(millis),
-                null,
-                "records are waiting in the coordinator's spool for a replica group; search again later")));
+        backlogMillis.ifPresent(millis -> report.addGaps(createOpenGap(
+                millis, "records are waiting in the coordinator's spool for a replica group; search again later")));
+        findUndecidedMillis()
+                .ifPresent(
+                        millis -> report.addGaps(
+                                createOpenGap(
+                                        millis,
+                                        "the coordinator has not yet compared its disk with the catalog replicas; search again later")));
+    }
+
+    private static DecisionGap createOpenGap(long fromMillis, String reason) {
+        return DecisionCodec.encodeGap(fromMillis == 0 ? null : Instant.ofEpochMilli(fromMillis), null, reason);
     }
 
     /** Runs {@code onDrained} once every record is confirmed, or after a timeout. The next run ships the rest. */
@@ -154,7 +161,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
         awaitConfirmation(loop.nanoTime() + DRAIN_TIMEOUT_NANOS, onDrained);
     }
 
-    /** Runs {@code onConfirmed} once replica groups have confirmed every record so far. */
+    /** Runs {@code onConfirmed} once replica groups have confirmed every record of this run so far. */
     public void runAfterConfirmation(Runnable onConfirmed) {
         pollConfirmation(files.createBarrier(), onConfirmed);
         files.getShipper().flush();
@@ -173,7 +180,10 @@ public final class DecisionLog implements Component, DecisionRecorder {
         timer.cancel();
         files.close();
         saveConfirmedTime();
-        spool.close(isLossUndecided || files.hasUnconfirmedGap(), onClosed);
+        if (lossDetector != null) {
+            lossDetector.close();
+        }
+        spool.close((lossDetector != null && lossDetector.isAwaitingPin()) || files.hasUnconfirmedGap(), onClosed);
     }
 
     private void awaitConfirmation(long endNanos, Runnable onDrained) {
@@ -192,6 +202,11 @@ public final class DecisionLog implements Component, DecisionRecorder {
     }
 
     private void saveConfirmedTime() {
-        spool.setConfirmedMillis(isLossUndecided ? 0 : files.getConfirmedMillis());
+        long confirmedMillis = Math.min(files.getConfirmedMillis(), backgroundWrites.getRunningWriteMillis());
+        spool.setConfirmedMillis(Math.min(confirmedMillis, findUndecidedMillis().orElse(Long.MAX_VALUE)));
+    }
+
+    private OptionalLong findUndecidedMillis() {
+        return lossDetector == null ? OptionalLong.empty() : lossDetector.findUndecidedMillis();
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.Peer;
@@ -17,16 +18,21 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
- * Chooses the feed times of one event loop. They follow its wall clock, within the bounds that a group's members have reported. No
- * replica's wall clock can advance them, so only a coordinator and a write quorum that are wrong together can put a row in the future.
+ * Chooses the feed times of one event loop. They follow its wall clock, within the bounds that a group's members have reported. The
+ * replicas' wall clocks advance them only if a write quorum is ahead by half of the retention, because a row would then soon expire.
  */
 public final class FeedClock implements Component {
     /** A member whose last reply is so much older than another's may be down. */
     private static final long MAX_AGE_DIFFERENCE_NANOS = SECONDS.toNanos(1);
 
-    private record Sample(long feedClockNanos, long wallTimeNanos, long receivedNanos) {}
+    private record Sample(long feedClockNanos, long wallTimeNanos, long earliestWallTimeNanos, long receivedNanos) {}
+
+    private interface AgedClock {
+        long getNanos(Sample sample, long ageNanos);
+    }
 
     private final EventLoop loop;
     private final RetentionWindow window;
@@ -35,6 +41,13 @@ public final class FeedClock implements Component {
     public FeedClock(EventLoop loop) {
         this.loop = loop;
         this.window = new RetentionWindow(loop);
+    }
+
+    @Override
+    public void onTopology(Topology topology) {
+        if (topology.getEpoch() > 0) {
+            window.update(topology);
+        }
     }
 
     @Override
@@ -48,7 +61,11 @@ public final class FeedClock implements Component {
             WriteReply reply = envelope.getStorage().getWriteReply();
             sampleByNodeId.put(
                     sender.getId(),
-                    new Sample(reply.getFeedClockNanos(), reply.getWallTimeNanos(), loop.nanoTime() - delayNanos));
+                    new Sample(
+                            reply.getFeedClockNanos(),
+                            reply.getWallTimeNanos(),
+                            reply.getEarliestWallTimeNanos(),
+                            loop.nanoTime() - delayNanos));
         }
     }
 
@@ -59,24 +76,48 @@ public final class FeedClock implements Component {
         if (samples.isEmpty()) {
             return ownNanos;
         }
-        long[] feedClocks = new long[samples.size()];
-        long[] wallClocks = new long[samples.size()];
-        for (int index = 0; index < samples.size(); index++) {
-            Sample sample = samples.get(index);
-            long ageNanos = loop.nanoTime() - sample.receivedNanos();
-            feedClocks[index] = sample.feedClockNanos() + ageNanos - ageNanos / 10;
-            wallClocks[index] = sample.wallTimeNanos() + ageNanos;
-        }
-        Arrays.sort(feedClocks);
-        Arrays.sort(wallClocks);
         int quorum = Math.min(samples.size(), group.getWriteQuorum());
-        long groupNanos = wallClocks[samples.size() - quorum];
+        long[] feedClocks =
+                sortClocks(samples, (sample, ageNanos) -> sample.feedClockNanos() + ageNanos - ageNanos / 10);
+        long groupNanos = findQuorumNanos(samples, quorum, Sample::wallTimeNanos);
+        long earliestGroupNanos = findQuorumNanos(samples, quorum, Sample::earliestWallTimeNanos);
         long presentNanos = ownNanos > groupNanos + FeedHorizon.MAX_LEAD_NANOS / 2 ? groupNanos : ownNanos;
+        if (window.isFromCatalog()
+                && ownNanos < earliestGroupNanos - MILLISECONDS.toNanos(window.getRetentionMillis()) / 2) {
+            presentNanos = earliestGroupNanos;
+        }
         // A feed clock that is far ahead of all wall clocks is left from a time when those were wrong.
         // The steady clock is excluded, because it keeps an error from this process's start until the next one.
         long latestWallNanos = Math.max(MILLISECONDS.toNanos(loop.wallTimeMillis()), groupNanos);
         boolean isValid = feedClocks[quorum - 1] <= latestWallNanos + FeedHorizon.MAX_CLOCK_LEAD_NANOS;
         return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
+    }
+
+    /** Returns the earlier of the own wall time and that which a write quorum of the group has reached. */
+    public long getEarliestNanos(ReplicaGroup group) {
+        long ownNanos = MILLISECONDS.toNanos(loop.wallTimeMillis());
+        List<Sample> samples = listRecentSamples(group);
+        return samples.isEmpty()
+                ? ownNanos
+                : Math.min(
+                        ownNanos,
+                        findQuorumNanos(
+                                samples, Math.min(samples.size(), group.getWriteQuorum()), Sample::wallTimeNanos));
+    }
+
+    /** Returns the latest time that {@code quorum} of the samples' clocks have reached by now. */
+    private long findQuorumNanos(List<Sample> samples, int quorum, ToLongFunction<Sample> clock) {
+        return sortClocks(samples, (sample, ageNanos) -> clock.applyAsLong(sample) + ageNanos)[samples.size() - quorum];
+    }
+
+    private long[] sortClocks(List<Sample> samples, AgedClock clock) {
+        long[] clocks = new long[samples.size()];
+        Arrays.setAll(
+                clocks,
+                index -> clock.getNanos(
+                        samples.get(index), loop.nanoTime() - samples.get(index).receivedNanos()));
+        Arrays.sort(clocks);
+        return clocks;
     }
 
     /** Returns the latest time that any replica's clocks showed at {@code pastNanos}, a value of the loop's clock. */

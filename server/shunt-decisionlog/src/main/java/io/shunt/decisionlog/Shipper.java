@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.RowKey;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.codec.EncodedScan;
@@ -47,6 +48,12 @@ final class Shipper {
 
     private static final long WRITE_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
+    /** A fence cannot overtake a row whose transfer is faster. */
+    private static final long MIN_SLOW_TRANSFER_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final long MAX_POSTDATING_NANOS = SECONDS.toNanos(60);
+
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     /** Beyond it, the frames of a failed row are left to the spool. */
     private static final long MAX_HELD_BYTES = 8 << 20;
@@ -71,6 +78,9 @@ final class Shipper {
         long dueNanos;
         int byteCount;
         int failureCount;
+
+        /** Added to the feed time, so that the row reaches its replicas before a fence does. */
+        long postdatingNanos;
 
         void addEntry(Entry entry) {
             entries.add(entry);
@@ -247,20 +257,51 @@ final class Shipper {
         header.copyTo(payload);
         coordinatorField.copyTo(payload);
         row.entries.forEach(entry -> entry.frame().batch().copyTo(payload));
+        long sentNanos = loop.nanoTime();
+        long timeoutNanos = WRITE_TIMEOUT_NANOS << Math.min(row.failureCount, MAX_TIMEOUT_DOUBLING_COUNT);
         writeRow(
                 group,
-                hasGap ? DecisionRows.GAP_KEY_LOW : loop.random().nextLong(1, Long.MAX_VALUE),
+                hasGap,
+                row.postdatingNanos,
                 UnsafeByteOperations.unsafeWrap(payload.array()),
-                WRITE_TIMEOUT_NANOS << Math.min(row.failureCount, MAX_TIMEOUT_DOUBLING_COUNT),
-                isConfirmed -> finishWrite(row, group.getId(), isConfirmed));
+                timeoutNanos,
+                isConfirmed -> {
+                    long elapsedNanos = loop.nanoTime() - sentNanos;
+                    if (isConfirmed && row.postdatingNanos > elapsedNanos) {
+                        // A page that has caught up has every confirmed row, and no fence is ahead of the present.
+                        loop.schedule(row.postdatingNanos - elapsedNanos, () -> finishWrite(row, group.getId(), true));
+                    } else {
+                        row.postdatingNanos = computePostdatingNanos(row.postdatingNanos, elapsedNanos, timeoutNanos);
+                        finishWrite(row, group.getId(), isConfirmed);
+                    }
+                });
+    }
+
+    /** Returns the postdating after an attempt. It grows if the replicas refused a slow transfer, which a fence may have overtaken. */
+    private static long computePostdatingNanos(long previousNanos, long elapsedNanos, long timeoutNanos) {
+        return elapsedNanos >= MIN_SLOW_TRANSFER_NANOS && elapsedNanos < timeoutNanos
+                ? Math.min(MAX_POSTDATING_NANOS, elapsedNanos + 2 * previousNanos)
+                : previousNanos;
+    }
+
+    private long chooseKeyLow(boolean hasGap, long postdatingNanos) {
+        if (FeatureGate.V0_6.isOpen(topology.getState())) {
+            return postdatingNanos > 0 ? DecisionRows.POSTDATED_KEY_LOW : DecisionRows.PARTITIONED_KEY_LOW;
+        }
+        return hasGap ? DecisionRows.GAP_KEY_LOW : loop.random().nextLong(1, Long.MAX_VALUE);
     }
 
     private void writeRow(
-            ReplicaGroup group, long keyLow, ByteString payload, long timeoutNanos, Consumer<Boolean> onOutcome) {
+            ReplicaGroup group,
+            boolean hasGap,
+            long postdatingNanos,
+            ByteString payload,
+            long timeoutNanos,
+            Consumer<Boolean> onOutcome) {
         var row = new EncodedScan(
                 group.getStations(0),
-                Instant.EPOCH.plusNanos(clock.getFeedNanos(group) + (rowCount++ & 0xFFFF)),
-                new RowKey(loop.random().nextLong(), keyLow),
+                Instant.EPOCH.plusNanos(clock.getFeedNanos(group) + postdatingNanos + (rowCount++ & 0xFFFF)),
+                new RowKey(loop.random().nextLong(), chooseKeyLow(hasGap, postdatingNanos)),
                 payload);
         // The writer may be in the middle of its own step.
         writer.writeDecisionRow(row, timeoutNanos, failure -> loop.execute(() -> onOutcome.accept(failure == null)));
@@ -276,7 +317,7 @@ final class Shipper {
         retryCounter.increment();
         row.failureCount++;
         if (failedGroupIds.add(groupId)) {
-            probeGroup(groupId);
+            probeGroup(groupId, 0);
         }
         holdRow(row);
         sendHeldRows();
@@ -309,20 +350,32 @@ final class Shipper {
     }
 
     /** A replica stores each attempt of a row that reaches it, so only a probe is repeated while the group cannot confirm. */
-    private void probeGroup(int groupId) {
+    private void probeGroup(int groupId, long postdatingNanos) {
         ReplicaGroup group = groupById.get(groupId);
         if (group == null) {
             failedGroupIds.remove(groupId);
             return;
         }
-        writeRow(group, 1, DecisionRows.PROBE_PAYLOAD, WRITE_TIMEOUT_NANOS, isConfirmed -> {
-            if (isConfirmed) {
-                failedGroupIds.remove(groupId);
-                sendHeldRows();
-            } else {
-                loop.schedule(PROBE_INTERVAL_NANOS, () -> probeGroup(groupId));
-            }
-        });
+        long sentNanos = loop.nanoTime();
+        writeRow(
+                group,
+                /* hasGap= */ false,
+                postdatingNanos,
+                DecisionRows.PROBE_PAYLOAD,
+                WRITE_TIMEOUT_NANOS,
+                isConfirmed -> {
+                    if (isConfirmed) {
+                        failedGroupIds.remove(groupId);
+                        sendHeldRows();
+                    } else {
+                        // A longer transfer times out.
+                        long nextNanos = Math.min(
+                                WRITE_TIMEOUT_NANOS,
+                                computePostdatingNanos(
+                                        postdatingNanos, loop.nanoTime() - sentNanos, WRITE_TIMEOUT_NANOS));
+                        loop.schedule(PROBE_INTERVAL_NANOS, () -> probeGroup(groupId, nextNanos));
+                    }
+                });
         writer.flushEarly();
     }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class SpoolFiles {
     /** Less than the time that a coordinator takes to restart. */
     private static final long CLOCK_TOLERANCE_MILLIS = 200;
 
+    /** A file that fails so many reads in a row is reported as a gap. Its reads go on, because the error can pass. */
+    private static final int MAX_READ_FAILURE_COUNT = 3;
+
     private enum Age {
         NEW,
         /** It has been closed since the previous tick. */
@@ -46,11 +50,21 @@ final class SpoolFiles {
         long byteCount;
         int unconfirmedCount;
         boolean needsReplay;
+        int readFailureCount;
         Age age = Age.NEW;
 
         SpoolFile(long id, long firstMillis) {
             this.id = id;
             this.firstMillis = firstMillis;
+        }
+
+        /** Returns whether only the file has some records, and no gap covers them. */
+        boolean awaitsReplay() {
+            return needsReplay && readFailureCount < MAX_READ_FAILURE_COUNT;
+        }
+
+        boolean isSettled() {
+            return unconfirmedCount == 0 && !awaitsReplay();
         }
 
         @Override
@@ -89,7 +103,11 @@ final class SpoolFiles {
                         "decision_log_last_gap_seconds{loop=\"%d\"}".formatted(LoopIds.getLoopIndex(context.nodeId())),
                         () -> lastGapMillis / 1e3);
         Spool.Leftovers leftovers = spool.getLeftovers();
-        leftovers.fileIds().forEach(id -> getFile(id, leftovers.confirmedMillis()).needsReplay = true);
+        for (long id : leftovers.fileIds()) {
+            SpoolFile file = getFile(id, leftovers.confirmedMillis());
+            file.needsReplay = true;
+            file.byteCount = spool.getLeftoverBytes(id);
+        }
         context.metrics()
                 .registerGauge(
                         "decision_log_backlog_bytes",
@@ -166,25 +184,31 @@ final class SpoolFiles {
     }
 
     boolean isConfirmed() {
-        return fileById.values().stream().allMatch(file -> file.unconfirmedCount == 0 && !file.needsReplay);
+        return fileById.values().stream().allMatch(SpoolFile::isSettled);
     }
 
-    /** Returns a test of whether every frame so far is confirmed. */
+    /** Returns a test of whether every frame of this run so far is confirmed, or covered by a confirmed gap. */
     BooleanSupplier createBarrier() {
         closeActiveFile();
-        List<SpoolFile> files = List.copyOf(fileById.values());
-        return () -> files.stream().allMatch(file -> file.unconfirmedCount == 0 && !file.needsReplay);
+        Set<Long> leftoverIds = Set.copyOf(spool.getLeftovers().fileIds());
+        List<SpoolFile> files = fileById.values().stream()
+                .filter(file -> !leftoverIds.contains(file.id))
+                .toList();
+        return () -> files.stream().allMatch(file -> file.isSettled() && !(file.needsReplay && hasUnconfirmedGap()));
     }
 
-    /** Returns a time before which every record is confirmed. */
+    /** Returns a time before which every record is confirmed, or covered by a confirmed gap. */
     long getConfirmedMillis() {
-        return fileById.values().stream().mapToLong(file -> file.firstMillis).reduce(loop.wallTimeMillis(), Math::min);
+        return fileById.values().stream()
+                .filter(file -> !file.needsReplay || file.awaitsReplay())
+                .mapToLong(file -> file.firstMillis)
+                .reduce(loop.wallTimeMillis(), Math::min);
     }
 
     /** Returns a time that no record precedes which is neither confirmed nor in the heap, if there is such a record. */
     OptionalLong findBacklogMillis() {
         return fileById.values().stream()
-                .filter(file -> file.needsReplay)
+                .filter(SpoolFile::awaitsReplay)
                 .mapToLong(file -> file.firstMillis)
                 .min();
     }
@@ -255,21 +279,28 @@ final class SpoolFiles {
                 content ->
                         new Replay(content.frames().stream().map(Frame::decode).toList(), content.isIntact()),
                 replay -> finishReplay(file, replay),
-                exception -> {
-                    LOG.warn(
-                            "Cannot read file_id={} of the decision spool; retrying: {}",
-                            file.id,
-                            exception.toString());
-                    isReplaying = false;
-                    // The other files go first.
-                    fileById.remove(file.id);
-                    fileById.put(file.id, file);
-                });
+                exception -> handleReadFailure(file, exception));
+    }
+
+    private void handleReadFailure(SpoolFile file, Exception exception) {
+        isReplaying = false;
+        if (file.awaitsReplay()) {
+            LOG.warn("Cannot read file_id={} of the decision spool; retrying: {}", file.id, exception.toString());
+            if (++file.readFailureCount == MAX_READ_FAILURE_COUNT) {
+                addGap(
+                        file.firstMillis,
+                        "a file of the coordinator's spool is unreadable; its records follow if a later read succeeds");
+            }
+        }
+        // The other files go first.
+        fileById.remove(file.id);
+        fileById.put(file.id, file);
     }
 
     private void finishReplay(SpoolFile file, Replay replay) {
         isReplaying = false;
         file.needsReplay = false;
+        file.readFailureCount = 0;
         if (!replay.isIntact()) {
             addGap(
                     file.firstMillis,

@@ -237,7 +237,11 @@ class DecisionLogTest {
                             && !gap.to().isBefore(time));
         }
         assertThat(cluster.readFeed(feed.cursor()).gaps()).isEmpty();
-        cluster.runFor(TestCluster.RETENTION.multipliedBy(2));
+        // Only the purge of a later row proves that the retention has passed.
+        cluster.storeScan(cluster.createScan(0, "later"));
+        cluster.runFor(TestCluster.RETENTION.dividedBy(2));
+        assertThat(cluster.findParcel("P").gaps()).hasSize(1);
+        cluster.runFor(TestCluster.RETENTION.multipliedBy(3).dividedBy(2));
         assertThat(cluster.findParcel("P").gaps()).isEmpty();
     }
 

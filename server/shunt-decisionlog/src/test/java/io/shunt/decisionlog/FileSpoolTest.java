@@ -1,6 +1,7 @@
 package io.shunt.decisionlog;
 
 import static io.shunt.decisionlog.TestCluster.listParcels;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.Decision;
@@ -9,6 +10,7 @@ import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
+import io.shunt.decisionlog.spool.Spool;
 import io.shunt.decisionlog.spool.SpoolDirectory;
 import io.shunt.query.execution.result.Decisions;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -282,6 +285,71 @@ class FileSpoolTest {
     }
 
     @Test
+    void coversTheRunsAfterABackupOfTheDisk(@TempDir Path backup) throws IOException {
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.stopCoordinator();
+        try (Stream<Path> files = Files.list(dataDirectory)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, backup.resolve(file.getFileName()));
+            }
+        }
+        Instant time = cluster.startCoordinator().getTime();
+        cluster.recordScreen("P");
+        dataDirectory = backup;
+
+        assertLostAndCovered(cluster.startCoordinator().readFeed(null), time);
+    }
+
+    /** A directory in place of the file fails every read. */
+    @Test
+    void unreadableFileIsAGapHoldsBackNoBarrierAndIsShippedOnceItIsReadable() throws IOException {
+        cluster.crashIntakes(0, 1, 2, 3);
+        Instant time = cluster.getTime();
+        cluster.recordScreen("P");
+        cluster.stopCoordinator();
+        cluster.restartIntakes(0, 1, 2, 3);
+        Path file = listFiles().stream()
+                .min(Comparator.comparingLong(path -> path.toFile().length()))
+                .orElseThrow();
+        byte[] content = Files.readAllBytes(file);
+        TestCluster.SpoolFactory factory = cluster.spoolFactory;
+        cluster.spoolFactory = (loop, executor) -> {
+            Spool spool = factory.openSpool(loop, executor);
+            Files.delete(file);
+            Files.createDirectory(file);
+            return spool;
+        };
+        var isConfirmed = new AtomicBoolean();
+
+        cluster.startCoordinator().log.runAfterConfirmation(() -> isConfirmed.set(true));
+
+        assertThat(isConfirmed).isTrue();
+        DecisionPage feed = cluster.readFeed(null);
+        assertLostAndCovered(feed, time);
+        assertThat(cluster.getMetric("decision_log_gaps_total")).isEqualTo(1);
+        assertThat(cluster.getMetric("decision_log_backlog_bytes")).isEqualTo(content.length);
+        Files.delete(file);
+        Files.write(file, content);
+        assertThat(listParcels(cluster.readFeed(feed.cursor()).decisions())).containsExactly("P");
+    }
+
+    @Test
+    void gapOfAPowerLossCoversARecordWhoseFileTookLongToWrite() throws IOException {
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.crashIntakes(0, 1, 2, 3);
+        Instant time = cluster.getTime();
+        cluster.spoolStepNanos = SECONDS.toNanos(6);
+        cluster.log.recordInBackground(createScreen(10), () -> {}, _ -> {});
+        cluster.spoolStepNanos = 1_000_000;
+        cluster.runFor(Duration.ofMillis(6_500));
+        deleteFiles();
+        cluster.coordinator.crash();
+        cluster.restartIntakes(0, 1, 2, 3);
+
+        assertLostAndCovered(cluster.startCoordinator().readFeed(null), time);
+    }
+
+    @Test
     void coversARunWithoutRecords() throws IOException {
         cluster.stopCoordinator();
         SpoolDirectory.markUnrecordedRun(dataDirectory);
@@ -383,7 +451,7 @@ class FileSpoolTest {
         }
     }
 
-    private static boolean covers(DecisionHistory.Gap gap, Instant time) {
+    static boolean covers(DecisionHistory.Gap gap, Instant time) {
         return (gap.from() == null || !gap.from().isAfter(time))
                 && !gap.to().isBefore(time.truncatedTo(ChronoUnit.MILLIS));
     }

@@ -18,6 +18,8 @@ import io.shunt.decisionlog.spool.MemorySpool;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.decisionlog.spool.SpoolDirectory;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.Pin;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
@@ -42,6 +44,7 @@ import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.write.QuorumWriter;
@@ -57,6 +60,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -66,6 +70,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
     static final Duration RETENTION = Duration.ofMinutes(10);
     static final String COORDINATOR_ID = "coordinator-0";
+    static final List<String> WITNESS_IDS = List.of("catalog-0", "catalog-1", "catalog-2");
     static final Snapshot SNAPSHOT =
             new Snapshot(8, ByteString.EMPTY, 77, 0xab, List.of("risk", "costly"), ScorerSet.NONE);
 
@@ -92,7 +97,15 @@ final class TestCluster {
     /** The error of the wall clock of the coordinators that start from now on. */
     long clockOffsetMillis;
 
+    /** How long each step of the intake nodes' read threads takes. */
+    long readStepNanos = 1_000_000;
+
+    long readStepCount;
+
+    long spoolStepNanos = 1_000_000;
+
     private final Map<Integer, Intake> intakeByIndex = new TreeMap<>();
+    private final Map<String, SimulatedNode> witnessById = new TreeMap<>();
     private List<Component> components = List.of();
     private HistoryService history;
     private long queryCount;
@@ -109,6 +122,8 @@ final class TestCluster {
                 .setId(COORDINATOR_ID)
                 .setAddress(COORDINATOR_ID)
                 .setRole(NodeRole.COORDINATOR);
+        WITNESS_IDS.forEach(
+                id -> state.addMembersBuilder().setId(id).setAddress(id).setRole(NodeRole.CATALOG));
         for (int groupId = 0; groupId < groupCount; groupId++) {
             state.addGroupsBuilder()
                     .setId(groupId)
@@ -119,6 +134,7 @@ final class TestCluster {
                     .setReadQuorum(2);
         }
         topology = new Topology(state.build());
+        WITNESS_IDS.forEach(this::startEmptyWitness);
         IntStream.range(0, 4 * groupCount + 2).forEach(index -> startIntake(index, new MemoryDisk()));
         waitUntilReady();
     }
@@ -153,9 +169,9 @@ final class TestCluster {
         var clock = new FeedClock(context.loop());
         try {
             Spool spool = spoolFactory.openSpool(
-                    context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> 1_000_000));
+                    context.loop(), new SimulatedBackgroundExecutor(coordinator.getLoop(), () -> spoolStepNanos));
             log = new DecisionLog(
-                    context, spool, writer, clock, onPinned -> pinner.pinTopology(() -> onPinned.accept(ruleVersion)));
+                    context, spool, writer, clock, onPin -> pinner.pinTopology(() -> onPin.accept(createPin())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -189,6 +205,44 @@ final class TestCluster {
         return this;
     }
 
+    private Pin createPin() {
+        return new Pin(ruleVersion, ByteString.EMPTY, 1, topology);
+    }
+
+    void crashWitness(String id) {
+        Optional.ofNullable(witnessById.remove(id)).ifPresent(SimulatedNode::crash);
+    }
+
+    void startEmptyWitness(String id) {
+        startWitness(id, new MemoryDisk());
+    }
+
+    void startWitness(String id, MemoryDisk disk) {
+        crashWitness(id);
+        SimulatedNode node = network.addNode(id);
+        witnessById.put(id, node);
+        node.start(
+                topology,
+                new ProgressWitness(
+                        node.getLoop(), disk, new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000)));
+    }
+
+    /** Makes another node serve the reads. */
+    void startOtherReader() {
+        SimulatedNode node = network.addNode("reader");
+        var otherWriter = new QuorumWriter(node.getContext(), node.getLoop()::execute);
+        var clock = new FeedClock(node.getLoop());
+        history = new HistoryService(
+                node.getContext(),
+                (_, _, _, _, _) -> {},
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000),
+                otherWriter,
+                clock,
+                node.getLoop()::execute);
+        node.start(topology, otherWriter, clock, history);
+        runFor(Duration.ofMillis(10));
+    }
+
     OtherLoop startOtherLoop(SpoolDirectory directory) {
         SimulatedNode node = network.addNode(LoopIds.formatLoopId(COORDINATOR_ID, 1));
         var otherWriter = new QuorumWriter(node.getContext(), node.getLoop()::execute);
@@ -196,7 +250,7 @@ final class TestCluster {
         Spool spool =
                 directory.openSpool(node.getLoop(), new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
         var otherLog =
-                new DecisionLog(node.getContext(), spool, otherWriter, clock, onPinned -> onPinned.accept(ruleVersion));
+                new DecisionLog(node.getContext(), spool, otherWriter, clock, onPin -> onPin.accept(createPin()));
         node.start(topology, otherWriter, clock, otherLog);
         runFor(Duration.ofMillis(10));
         return new OtherLoop(node, otherLog);
@@ -214,15 +268,29 @@ final class TestCluster {
     }
 
     void startIntake(int index, MemoryDisk disk) {
+        startIntake(index, disk, 0);
+    }
+
+    void startIntake(int index, MemoryDisk disk, long offsetMillis) {
         SimulatedNode node = network.addNode(getId(index));
+        node.getLoop().stepWallClock(offsetMillis);
         var replica = new ScanReplica(
                 node.getContext(),
                 onPinned -> node.getLoop().execute(onPinned),
                 disk,
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000),
-                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> {
+                    readStepCount++;
+                    return readStepNanos;
+                }));
         intakeByIndex.put(index, new Intake(node, disk, replica));
-        node.start(topology, replica);
+        node.start(
+                topology,
+                replica,
+                new ProgressWitness(
+                        node.getLoop(),
+                        new MemoryDisk(),
+                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000)));
     }
 
     void stepIntakeClock(int index, long millis) {
@@ -264,6 +332,12 @@ final class TestCluster {
         runFor(Duration.ofMillis(100));
     }
 
+    void finalizeUpgrade() {
+        publishTopology(topology.getState().toBuilder()
+                .setEpoch(topology.getEpoch() + 1)
+                .setClusterVersion(ProtocolVersions.RELEASE.maxVersion()));
+    }
+
     void publishTopology(ClusterState.Builder state) {
         topology = new Topology(state.build());
         components.forEach(component -> component.onTopology(topology));
@@ -298,8 +372,12 @@ final class TestCluster {
     }
 
     void recordScreen(String parcel) {
+        recordScreen(0, parcel);
+    }
+
+    void recordScreen(int groupId, String parcel) {
         assertThat(tryRecord(createDecisions(
-                        Decisions.QueryType.SCREEN, List.of(createScan(0, parcel)), RuleMatcher.Match.CLEAR)))
+                        Decisions.QueryType.SCREEN, List.of(createScan(groupId, parcel)), RuleMatcher.Match.CLEAR)))
                 .isTrue();
     }
 
@@ -381,6 +459,10 @@ final class TestCluster {
     }
 
     private AdminResponse call(AdminRequest.Builder request) {
+        return await(startCall(request));
+    }
+
+    CompletableFuture<AdminResponse> startCall(AdminRequest.Builder request) {
         var response = new CompletableFuture<AdminResponse>();
         history.handle(
                 request.build(),
@@ -388,10 +470,10 @@ final class TestCluster {
                 SECONDS.toNanos(10),
                 response::complete,
                 failure -> response.completeExceptionally(Failures.toException(failure)));
-        return await(response);
+        return response;
     }
 
-    private <T> T await(CompletableFuture<T> future) {
+    <T> T await(CompletableFuture<T> future) {
         waitUntil(future::isDone);
         return future.join();
     }

@@ -1,13 +1,19 @@
 package io.shunt.http;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Decision;
 import io.shunt.api.DecisionFeedRequest;
+import io.shunt.api.DecisionPage;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
+import io.shunt.client.WireClient;
 import io.shunt.json.DecisionJson;
 import io.shunt.json.ResultJson;
 import io.shunt.json.Rfc3339;
+import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.FeedResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
@@ -22,6 +28,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** Past decisions, by parcel and as a feed. */
 final class DecisionRoutes {
+    static final String FEED_PATH = "/v1/decisions/feed";
+
+    /** About the ratio of a parsed batch, of which a reply holds one, to its encoding. */
+    private static final int PARSED_BYTES_PER_ENCODED_BYTE = 8;
+
     private DecisionRoutes() {}
 
     static List<Route> createRoutes() {
@@ -29,13 +40,7 @@ final class DecisionRoutes {
                 Route.createGet("/v1/decisions", DecisionRoutes::findDecisions, "parcel", "from", "deadline_ms"),
                 Route.createGet("/v1/parcels/{parcel}", DecisionRoutes::findParcel, "from", "deadline_ms"),
                 Route.createGet(
-                        "/v1/decisions/feed",
-                        DecisionRoutes::readFeed,
-                        "cursor",
-                        "wait_ms",
-                        "verdict",
-                        "partition",
-                        "consumer"));
+                        FEED_PATH, DecisionRoutes::readFeed, "cursor", "wait_ms", "verdict", "partition", "consumer"));
     }
 
     private static CompletableFuture<Reply> findDecisions(Exchange exchange) {
@@ -52,8 +57,9 @@ final class DecisionRoutes {
         Instant from = findTime(exchange, "from");
         Duration deadline = getDeadline(exchange);
         return exchange.call(client -> client.findParcel(parcel, from, deadline))
-                .thenApply(history ->
-                        createReply(json -> DecisionJson.writeScansAndGaps(json, history), history.decisions()));
+                .thenApply(history -> createReply(
+                                json -> DecisionJson.writeScansAndGaps(json, history), history.decisions())
+                        .withHeldItems(history.scans()));
     }
 
     private static CompletableFuture<Reply> readFeed(Exchange exchange) {
@@ -64,8 +70,27 @@ final class DecisionRoutes {
                 .withVerdicts(parseVerdicts(exchange.findParameter("verdict")))
                 .withPartition(Objects.requireNonNullElse(exchange.findParameter("partition"), "0/1"))
                 .withConsumer(exchange.findParameter("consumer"));
-        return exchange.call(client -> client.readDecisionFeed(request, RequestJson.DEFAULT_DEADLINE))
-                .thenApply(page -> createReply(json -> DecisionJson.writePageFields(json, page), page.decisions()));
+        AdminRequest wireRequest = AdminRequest.newBuilder()
+                .setFeed(DecisionCodec.encodeFeedRequest(request))
+                .build();
+        return exchange.call(client -> WireClient.of(client)
+                        .callAdmin(wireRequest, RequestJson.DEFAULT_DEADLINE.plus(request.maxWait())))
+                .thenApplyAsync(response -> createPageReply(response.getFeed()), exchange.getBulkExecutor());
+    }
+
+    /** The records stay encoded until they are written, because their objects would take ten times the heap and outlast a collection. */
+    private static Reply createPageReply(FeedResponse response) {
+        DecisionPage fields = DecisionCodec.decodePageFields(response);
+        long maxBatchBytes = response.getBatchesList().stream()
+                .mapToLong(ByteString::size)
+                .max()
+                .orElse(0);
+        return Reply.ofItems(
+                json -> DecisionJson.writePageFields(json, fields),
+                "decisions",
+                () -> DecisionCodec.iterateDecisions(response),
+                response.getSerializedSize() + PARSED_BYTES_PER_ENCODED_BYTE * maxBatchBytes,
+                DecisionJson::writeDecision);
     }
 
     private static Reply createReply(Consumer<JsonGenerator> fieldWriter, List<Decision> decisions) {

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService bulkExecutor =
             Executors.newFixedThreadPool(BULK_THREAD_COUNT, new DefaultThreadFactory("http-bulk", /* daemon= */ true));
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Semaphore longLinePermits = new Semaphore(RequestLineLimit.MAX_LONG_LINE_COUNT);
     private final @Nullable Supplier<SslContext> tlsContext;
     private final ServerContext context;
     private final ChannelFuture binding;
@@ -163,9 +165,16 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline().addLast(tlsContext.get().newHandler(channel.alloc()));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(RequestLineLimit.MAX_FEED_LINE_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES)
                 .setHeadersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
                 .setTrailersFactory(new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()));
-        channel.pipeline().addLast(new HttpServerCodec(decoderConfig)).addLast(new HttpConnection(channel, context));
+        var lineLimit = new RequestLineLimit(longLinePermits);
+        channel.pipeline()
+                .addLast(
+                        lineLimit.createHandlerBeforeDecoder(),
+                        new HttpServerCodec(decoderConfig),
+                        lineLimit.createHandlerAfterDecoder(),
+                        new HttpConnection(channel, context));
     }
 }

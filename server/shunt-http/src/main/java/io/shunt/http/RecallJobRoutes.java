@@ -64,10 +64,11 @@ final class RecallJobRoutes {
     private static Reply createPageReply(RecallJobPage page) {
         return page.job().state() == RecallJob.State.SUCCEEDED
                 ? Reply.ofList(
-                        json -> RecallJobJson.writePageFields(json, page),
-                        "rows",
-                        List.copyOf(page.rows()),
-                        ResultJson::writeRow)
+                                json -> RecallJobJson.writePageFields(json, page),
+                                "rows",
+                                List.copyOf(page.rows()),
+                                ResultJson::writeRow)
+                        .withHeldItems(page.failedRows())
                 : createJobReply(page.job());
     }
 }

@@ -1,7 +1,5 @@
 package io.shunt.http;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.json.JsonOutput;
@@ -9,6 +7,7 @@ import io.shunt.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -80,36 +79,36 @@ record Reply(
     /** Returns a JSON object with the fields that {@code fieldWriter} writes, and then an array of any length. */
     static <T> Reply ofList(
             Consumer<JsonGenerator> fieldWriter, String field, List<T> items, BiConsumer<JsonGenerator, T> itemWriter) {
-        return new Reply(
-                JSON_TYPE, items.stream().mapToLong(Reply::estimateItemBytes).sum(), null, target -> {
-                    JsonGenerator json = JsonOutput.createGenerator(target);
-                    json.writeStartObject();
-                    fieldWriter.accept(json);
-                    json.writeArrayPropertyStart(field);
-                    Iterator<T> remainingItems = items.iterator();
-                    return () -> {
-                        // An item can have megabytes, so each is a part of its own.
-                        if (remainingItems.hasNext()) {
-                            itemWriter.accept(json, remainingItems.next());
-                        }
-                        if (remainingItems.hasNext()) {
-                            return true;
-                        }
-                        json.writeEndArray();
-                        json.writeEndObject();
-                        json.close();
-                        return false;
-                    };
-                });
+        return ofItems(fieldWriter, field, items, HeapSizes.estimateBytes(items), itemWriter);
     }
 
-    private static long estimateItemBytes(Object item) {
-        return ESTIMATED_ITEM_BYTES
-                + switch (item) {
-                    case ByteString encoded -> encoded.size();
-                    case MessageLite message -> message.getSerializedSize();
-                    default -> 0L;
-                };
+    /** Like {@link #ofList}, for items that are decoded as they are written. */
+    static <T> Reply ofItems(
+            Consumer<JsonGenerator> fieldWriter,
+            String field,
+            Iterable<T> items,
+            long heldBytes,
+            BiConsumer<JsonGenerator, T> itemWriter) {
+        return new Reply(JSON_TYPE, heldBytes, null, target -> {
+            JsonGenerator json = JsonOutput.createGenerator(target);
+            json.writeStartObject();
+            fieldWriter.accept(json);
+            json.writeArrayPropertyStart(field);
+            Iterator<T> remainingItems = items.iterator();
+            return () -> {
+                // An item can have megabytes, so each is a part of its own.
+                if (remainingItems.hasNext()) {
+                    itemWriter.accept(json, remainingItems.next());
+                }
+                if (remainingItems.hasNext()) {
+                    return true;
+                }
+                json.writeEndArray();
+                json.writeEndObject();
+                json.close();
+                return false;
+            };
+        });
     }
 
     static Reply ofError(int status, String code, String message) {
@@ -152,6 +151,12 @@ record Reply(
 
     Reply withHeaders(Map<String, String> newHeaders) {
         return new Reply(status, contentType, newHeaders, heldBytes, deadlineNanos, failure, body);
+    }
+
+    /** Returns this reply for a body whose other fields hold {@code items}. */
+    Reply withHeldItems(Collection<?> items) {
+        return new Reply(
+                status, contentType, headers, heldBytes + HeapSizes.estimateBytes(items), deadlineNanos, failure, body);
     }
 
     /** Returns this reply for a body that all its readers share. */

@@ -197,10 +197,13 @@ final class RuleRoutes {
             throw ShuntException.invalidArgument("unmatched=\"" + unmatched + "\", expected true or false");
         }
         return exchange.call(client -> client.getRuleStatistics(from, to, deadline))
-                .thenCompose(statistics -> unmatched.equals("true")
-                        ? runRead(1, () -> createUnmatchedReply(statistics, fetchRules(exchange, null)))
-                        : CompletableFuture.completedFuture(
-                                Reply.ofObject(json -> DecisionJson.writeStatisticsFields(json, statistics))));
+                .thenCompose(statistics -> (unmatched.equals("true")
+                                ? runRead(1, () -> createUnmatchedReply(statistics, fetchRules(exchange, null)))
+                                : CompletableFuture.completedFuture(
+                                        Reply.ofObject(json -> DecisionJson.writeStatisticsFields(json, statistics))))
+                        .thenApply(reply -> reply.withHeldItems(
+                                        statistics.ruleCounts().keySet())
+                                .withHeldItems(statistics.shadowRuleCounts().keySet())));
     }
 
     private static Reply createUnmatchedReply(RuleStatistics statistics, EncodedRules rules) {

@@ -50,6 +50,7 @@ import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
 import io.shunt.storage.disk.Disk;
+import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.write.QuorumWriter;
 import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.SliceReader;
@@ -179,12 +180,7 @@ public final class NodeAssembly implements Component {
         Spool spool = resources.openDecisionSpool(context);
         DecisionLog decisionLog = spool == null
                 ? null
-                : add(new DecisionLog(
-                        context,
-                        spool,
-                        writer,
-                        feedClock,
-                        onPinned -> catalog.requestPin(pin -> onPinned.accept(pin.ruleVersion()))));
+                : add(new DecisionLog(context, spool, writer, feedClock, onPin -> catalog.requestPin(onPin::accept)));
         boolean isFirstLoop = LoopIds.getLoopIndex(context.nodeId()) == 0;
         admin.setDecisionSource(new LocalDecisions(
                 context.nodeId(), decisionLog, isFirstLoop ? resources.openLegacyDecisionLog(context) : null));
@@ -232,6 +228,8 @@ public final class NodeAssembly implements Component {
         var pinner = add(new IntakePinner(context, getSubscription().getExchange(), this::onTopology));
         var replica = add(new ScanReplica(
                 context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
+        // A coordinator's runs must stay known if it shares its machine with the only catalog replica.
+        add(new ProgressWitness(context.loop(), new MemoryDisk(), resources.createExecutor("run-witness")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
         add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::describeHealth));
         Worker worker = assembleWorker(

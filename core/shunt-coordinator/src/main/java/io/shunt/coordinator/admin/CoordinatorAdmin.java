@@ -166,8 +166,7 @@ public final class CoordinatorAdmin implements Component, AdminHandler, QueryObs
             checkAdmission(request, grant);
             members = selectMembers(request);
             if (request.hasDecisions()) {
-                decisionCollector.collectDecisions(
-                        request, members, topology.getState().getRemovedCoordinatorsList(), timeoutNanos, onResponse);
+                decisionCollector.collectDecisions(request, members, timeoutNanos, onResponse);
                 return;
             }
         } catch (ShuntException e) {

@@ -7,19 +7,13 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.DecisionCodec;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionReports;
-import io.shunt.protocol.wire.DecisionsRequest;
 import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.RemovedCoordinator;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,9 +33,6 @@ final class DecisionCollector {
     private static final int MAX_MISSED_POLL_COUNT = 3;
     private static final int MAX_LOOKUP_COUNT = 32;
 
-    /** A removed coordinator still answers the queries that it accepted before it learned of that. */
-    private static final Duration REMOVAL_MARGIN = Limits.MAX_DEADLINE.multipliedBy(2);
-
     private final EventLoop loop;
     private final ReportCollector collector;
     private final Set<Lookup> lookups = new HashSet<>();
@@ -53,11 +44,7 @@ final class DecisionCollector {
 
     /** Calls {@code onResponse} once within {@code timeoutNanos}, or throws {@link ShuntException}. */
     void collectDecisions(
-            AdminRequest request,
-            List<Member> coordinators,
-            List<RemovedCoordinator> removals,
-            long timeoutNanos,
-            Consumer<AdminResponse> onResponse) {
+            AdminRequest request, List<Member> coordinators, long timeoutNanos, Consumer<AdminResponse> onResponse) {
         int parcelLength = request.getDecisions().getParcel().length();
         if ((parcelLength == 0 && !request.getDecisions().getSelectsMatches())
                 || parcelLength > Limits.MAX_SCAN_FIELD_LENGTH) {
@@ -68,7 +55,7 @@ final class DecisionCollector {
             throw new ShuntException(
                     ErrorCode.OVERLOADED, "cause=coordinator: " + lookups.size() + " decision searches are running");
         }
-        Lookup lookup = new Lookup(request, coordinators, removals, timeoutNanos, onResponse);
+        Lookup lookup = new Lookup(request, coordinators, timeoutNanos, onResponse);
         lookups.add(lookup);
         lookup.deadlineTimer =
                 loop.schedule(timeoutNanos - Math.min(timeoutNanos / 4, SECONDS.toNanos(1)), lookup::finish);
@@ -79,21 +66,17 @@ final class DecisionCollector {
         private final AdminRequest request;
         private final Consumer<AdminResponse> onResponse;
         private final Map<String, DecisionReport> reportByNode = new LinkedHashMap<>();
-        private final List<RemovedCoordinator> removals;
+
         private final long pollIntervalNanos;
         private int endedCount;
 
         private Cancellable deadlineTimer = () -> {};
 
-        Lookup(
-                AdminRequest request,
-                List<Member> coordinators,
-                List<RemovedCoordinator> removals,
-                long timeoutNanos,
-                Consumer<AdminResponse> onResponse) {
+        Lookup(AdminRequest request, List<Member> coordinators, long timeoutNanos, Consumer<AdminResponse> onResponse) {
+
             this.pollIntervalNanos = Math.min(MAX_POLL_INTERVAL_NANOS, timeoutNanos / MIN_POLL_INTERVALS_PER_TIMEOUT);
             this.request = request;
-            this.removals = removals;
+
             this.onResponse = onResponse;
             for (Member member : coordinators) {
                 reportByNode.put(
@@ -139,33 +122,11 @@ final class DecisionCollector {
             }
         }
 
-        private List<DecisionReport> createRemovalReports() {
-            DecisionsRequest search = request.getDecisions();
-            List<DecisionReport> reports = new ArrayList<>();
-            for (RemovedCoordinator removal : removals) {
-                Instant endTime =
-                        Instant.ofEpochMilli(removal.getRemovedAtMillis()).plus(REMOVAL_MARGIN);
-                if (!search.hasFrom() || !ScanCodec.decodeTime(search.getFrom()).isAfter(endTime)) {
-                    reports.add(DecisionReport.newBuilder()
-                            .setCoordinator(removal.getId())
-                            .addGaps(
-                                    DecisionCodec.encodeGap(
-                                            null,
-                                            endTime,
-                                            "the coordinator was removed; search its data directory with --log for records that it has not replicated"))
-                            .build());
-                }
-            }
-            return reports;
-        }
-
         void finish() {
             deadlineTimer.cancel();
             if (lookups.remove(this)) {
                 onResponse.accept(AdminResponse.newBuilder()
-                        .setDecisions(DecisionReports.newBuilder()
-                                .addAllReports(reportByNode.values())
-                                .addAllReports(createRemovalReports()))
+                        .setDecisions(DecisionReports.newBuilder().addAllReports(reportByNode.values()))
                         .build());
             }
         }

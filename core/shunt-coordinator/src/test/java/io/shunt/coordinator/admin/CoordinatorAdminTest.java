@@ -10,7 +10,6 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.Failures;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.LoopGroup;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
@@ -38,7 +37,6 @@ import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -374,27 +372,6 @@ class CoordinatorAdminTest {
         assertThat(response.getDecisions().getReportsList())
                 .extracting(DecisionReport::getEntriesCount, DecisionReport::getGapsCount)
                 .containsExactlyInAnyOrder(tuple(38, 0), tuple(0, 1));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 1", "3600, 0"})
-    void reportsARemovedCoordinatorAsAGapUpToItsRemoval(long fromSecond, int expectedGapCount) {
-        startCluster(0);
-        ClusterState.Builder state = ClusterState.newBuilder();
-        state.addMembersBuilder().setId("coordinator-0").setRole(NodeRole.COORDINATOR);
-        state.addRemovedCoordinatorsBuilder().setId("coordinator-1").setRemovedAtMillis(1_000);
-        admins.getFirst().onTopology(new Topology(state.build()));
-
-        AdminResponse response = call(AdminRequest.newBuilder()
-                .setDecisions(DecisionsRequest.newBuilder()
-                        .setParcel("P")
-                        .setFrom(ScanCodec.encodeTime(Instant.ofEpochSecond(fromSecond))))
-                .build());
-
-        assertThat(DecisionCodec.mergeReports(response.getDecisions().getReportsList(), null)
-                        .gaps())
-                .filteredOn(gap -> gap.coordinator().equals("coordinator-1"))
-                .hasSize(expectedGapCount);
     }
 
     /** The first poll only starts a search. */

@@ -1,7 +1,9 @@
 package io.shunt.protocol.codec;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.api.Verdict;
@@ -10,7 +12,10 @@ import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.ScanRecord;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** Parses and filters stored records. */
@@ -68,6 +73,57 @@ public final class DecisionBatches {
         DecisionBatch selected = selectRows(
                 parse(batch), row -> verdictNames.contains(getVerdict(row).name()));
         return selected.getQueriesCount() + selected.getGapsCount() == 0 ? ByteString.EMPTY : selected.toByteString();
+    }
+
+    /** Returns the gaps, and the records of the queries in one partition. No bytes stand for neither. It parses no record. */
+    public static ByteString selectPartition(ByteString batch, int partitionIndex, int partitionCount) {
+        return selectQueries(batch, queryId -> computePartition(queryId, partitionCount) == partitionIndex);
+    }
+
+    /** Returns the gaps, or no bytes if there is none. It parses no record. */
+    public static ByteString selectGaps(ByteString batch) {
+        return selectQueries(batch, _ -> false);
+    }
+
+    /** Consumers at different positions must agree on a record's partition, so this never changes. */
+    private static int computePartition(long queryId, int partitionCount) {
+        return (int) Math.unsignedMultiplyHigh(queryId * 0x9e3779b97f4a7c15L, partitionCount);
+    }
+
+    private static ByteString selectQueries(ByteString batch, LongPredicate isSelected) {
+        try {
+            List<ByteString> fields = new ArrayList<>();
+            boolean hasContent = false;
+            CodedInputStream input = batch.newCodedInput();
+            for (int start = 0, tag; (tag = input.readTag()) != 0; start = input.getTotalBytesRead()) {
+                int fieldNumber = WireFormat.getTagFieldNumber(tag);
+                if (fieldNumber != DecisionBatch.QUERIES_FIELD_NUMBER) {
+                    input.skipField(tag);
+                } else if (!isSelected.test(readQueryId(input))) {
+                    continue;
+                }
+                hasContent |= fieldNumber != DecisionBatch.COORDINATOR_FIELD_NUMBER;
+                fields.add(batch.substring(start, input.getTotalBytesRead()));
+            }
+            return hasContent ? ByteString.copyFrom(fields) : ByteString.EMPTY;
+        } catch (IOException e) {
+            throw new ShuntException(ErrorCode.INTERNAL, "malformed decision batch: " + e.getMessage());
+        }
+    }
+
+    /** Consumes a {@link QueryDecisions} and its length. */
+    private static long readQueryId(CodedInputStream input) throws IOException {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        int tag = input.readTag();
+        for (;
+                tag != 0 && WireFormat.getTagFieldNumber(tag) != QueryDecisions.QUERY_ID_FIELD_NUMBER;
+                tag = input.readTag()) {
+            input.skipField(tag);
+        }
+        long queryId = tag == 0 ? 0 : input.readFixed64();
+        input.skipRawBytes(input.getBytesUntilLimit());
+        input.popLimit(outerLimit);
+        return queryId;
     }
 
     private static DecisionBatch selectRows(DecisionBatch batch, Predicate<RowDecision> filter) {

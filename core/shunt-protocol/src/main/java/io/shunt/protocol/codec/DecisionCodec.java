@@ -17,22 +17,18 @@ import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
-import io.shunt.protocol.wire.QueryDecisions;
-import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.RuleSample;
 import io.shunt.protocol.wire.RuleSamples;
 import io.shunt.protocol.wire.StatisticsQuery;
 import io.shunt.protocol.wire.StatisticsResponse;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -212,54 +208,24 @@ public final class DecisionCodec {
     private static void decodeBatch(ByteString bytes, List<Decision> decisions, List<DecisionHistory.Gap> gaps) {
         DecisionBatch batch = DecisionBatches.parse(bytes);
         batch.getGapsList().forEach(gap -> gaps.add(decodeGap(batch.getCoordinator(), gap)));
-        var parser = new ScanParser();
-        for (QueryDecisions query : batch.getQueriesList()) {
-            String type = query.getType().name().toLowerCase(Locale.ROOT);
-            String queryId = HexFormat.of().toHexDigits(query.getQueryId());
-            String scorerDigest = HexFormat.of().toHexDigits(query.getScorerDigest());
-            for (RowDecision row : query.getRowsList()) {
-                decisions.add(new Decision(
-                        computeDecisionId(query, row),
-                        batch.getCoordinator(),
-                        type,
-                        Instant.ofEpochMilli(query.getAtMillis()),
-                        queryId,
-                        query.getRuleVersion(),
-                        query.getMatchingVersion(),
-                        new RuleMatcher.Match(
-                                DecisionBatches.getVerdict(row),
-                                List.copyOf(row.getRuleIdsList()),
-                                List.copyOf(row.getShadowRuleIdsList()),
-                                row.getIsShadowTruncated()),
-                        decodeScores(query, row),
-                        scorerDigest,
-                        parser.decode(row.getScan()),
-                        row.getOmittedRuleCount()));
-            }
-        }
+        new DecisionIterator(List.of(batch).iterator()).forEachRemaining(decisions::add);
     }
 
-    private static Map<String, Integer> decodeScores(QueryDecisions query, RowDecision row) {
-        Map<String, Integer> scores = new LinkedHashMap<>();
-        for (int index = 0; index < row.getScoresCount(); index++) {
-            if (row.getScores(index) != DecisionBatches.ABSENT_SCORE) {
-                scores.put(query.getScorerNames(index), row.getScores(index));
-            }
-        }
-        return scores;
+    /** Returns the page without its decisions. */
+    public static DecisionPage decodePageFields(FeedResponse response) {
+        return decodePage(response.toBuilder()
+                .clearBatches()
+                .addAllBatches(response.getBatchesList().stream()
+                        .map(DecisionBatches::selectGaps)
+                        .filter(batch -> !batch.isEmpty())
+                        .toList())
+                .build());
     }
 
-    /** Hashes what every attempt of a query with this outcome has in common. Archives rely on the ids, so this never changes. */
-    private static String computeDecisionId(QueryDecisions query, RowDecision row) {
-        ByteBuffer content = ByteBuffer.allocate(
-                        3 * Long.BYTES + 2 + row.getScan().size())
-                .putLong(query.getQueryId())
-                .putLong(query.getRuleVersion())
-                .putLong(query.getScorerDigest())
-                .put((byte) query.getTypeValue())
-                .put((byte) (row.getBlocked() ? 2 : Math.min(1, row.getRuleIdsCount())));
-        row.getScan().copyTo(content);
-        return ScanCodec.computeKey(content.array(), content.capacity()).toString();
+    /** Decodes the decisions of a page one at a time, and keeps only one batch parsed. */
+    public static Iterator<Decision> iterateDecisions(FeedResponse response) {
+        return new DecisionIterator(
+                response.getBatchesList().stream().map(DecisionBatches::parse).iterator());
     }
 
     private static Decision decode(String coordinator, DecisionReport.Entry entry) {

@@ -2,6 +2,7 @@ package io.shunt.storage.row;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.RecallPageId;
 import java.nio.ByteBuffer;
@@ -31,6 +32,15 @@ public final class DecisionRows {
 
     /** That of a row with a page of a recall job, which belongs to no partition. */
     public static final long RECALL_PAGE_KEY_LOW = -1;
+
+    /**
+     * From cluster version 7, that of a row whose records each belong to the partition of their query id. The row selects the rule, so
+     * that consumers at different positions agree on it. Any other value is random, and is the partition of the whole row.
+     */
+    public static final long PARTITIONED_KEY_LOW = -2;
+
+    /** Like {@link #PARTITIONED_KEY_LOW}, for a row whose feed time includes the time of its transfer. It advances no feed clock. */
+    public static final long POSTDATED_KEY_LOW = -3;
 
     private static final byte DECISIONS = 0;
     private static final byte PROBE = 1;
@@ -79,12 +89,27 @@ public final class DecisionRows {
         return !isScan(rows, offset) && Rows.getKeyLow(rows, offset) == RECALL_PAGE_KEY_LOW;
     }
 
-    public static boolean isInPartition(byte[] rows, int offset, FeedFilter filter) {
+    /** The row must not be a scan. */
+    public static boolean isPostdated(byte[] rows, int offset) {
+        return Rows.getKeyLow(rows, offset) == POSTDATED_KEY_LOW;
+    }
+
+    /** Returns an encoded batch with the gaps of a decision row and its records in the partition of {@code filter}, or no bytes. */
+    public static ByteString selectPartition(byte[] rows, int offset, FeedFilter filter) {
         long keyLow = Rows.getKeyLow(rows, offset);
-        return keyLow != RECALL_PAGE_KEY_LOW
-                && (filter.getPartitionCount() <= 1
-                        || keyLow == GAP_KEY_LOW
-                        || Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex());
+        if (keyLow == RECALL_PAGE_KEY_LOW) {
+            return ByteString.EMPTY;
+        }
+        ByteString batch = getBatch(rows, offset);
+        if (filter.getPartitionCount() <= 1 || keyLow == GAP_KEY_LOW) {
+            return batch;
+        }
+        if (keyLow == PARTITIONED_KEY_LOW || keyLow == POSTDATED_KEY_LOW) {
+            return DecisionBatches.selectPartition(batch, filter.getPartitionIndex(), filter.getPartitionCount());
+        }
+        return Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex()
+                ? batch
+                : ByteString.EMPTY;
     }
 
     /** Returns a view of the encoded batch of a decision row. */

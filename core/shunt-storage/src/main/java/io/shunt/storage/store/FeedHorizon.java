@@ -11,7 +11,7 @@ import io.shunt.storage.retention.RetentionWindow;
  * This node's feed clock, and its <em>horizon</em>: the feed time before which readers may have listed this node's decision rows. An acknowledgement of an earlier row does not
  * count, so its coordinator writes it again with a later time, and no reader passes a confirmed row.
  *
- * <p>The feed clock is never behind a row or the horizon, and otherwise runs a tenth slower than time. Coordinators choose no
+ * <p>The feed clock is never behind the horizon or a row that is not postdated, and otherwise runs a tenth slower than time. Coordinators choose no
  * earlier feed time, so one whose wall clock is ahead delays no record.
  *
  * <p>The horizon is not saved. A <em>lease</em> is: a time that no acknowledged fence exceeds. A replica that starts or joins takes its
@@ -70,11 +70,15 @@ public final class FeedHorizon {
             state.markDirty();
         }
         recordRow(feedNanos);
+        return isWithinLead(feedNanos);
+    }
+
+    public boolean isWithinLead(long feedNanos) {
         return feedNanos <= getPresentNanos() + MAX_LEAD_NANOS;
     }
 
     void recordLoadedRow(long feedNanos) {
-        if (feedNanos > getPresentNanos() + MAX_LEAD_NANOS) {
+        if (!isWithinLead(feedNanos)) {
             futureRowsLoadedNanos = getPresentNanos();
         }
         recordRow(feedNanos);
@@ -86,7 +90,7 @@ public final class FeedHorizon {
     }
 
     private void recordRow(long feedNanos) {
-        if (feedNanos <= getPresentNanos() + MAX_LEAD_NANOS) {
+        if (isWithinLead(feedNanos)) {
             clockNanos = Math.max(getClockNanos(), feedNanos);
         }
     }
@@ -138,6 +142,10 @@ public final class FeedHorizon {
             state.feedLeaseNanos = leaseNanos;
             state.markDirty();
         }
+    }
+
+    public long getEarliestNanos() {
+        return MILLISECONDS.toNanos(Math.min(loop.wallTimeMillis(), window.getSteadyMillis()));
     }
 
     public long getPresentNanos() {

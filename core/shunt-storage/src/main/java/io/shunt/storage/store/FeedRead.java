@@ -24,6 +24,9 @@ final class FeedRead implements HistoryReader.Read {
 
     private static final int MAX_SECOND_COUNT = 4_096;
 
+    /** Bounds the time of a read whose filter omits most rows. */
+    private static final int MAX_SCANNED_BYTES = 4 << 20;
+
     private record Candidate(Segment segment, Extent extent) {}
 
     private final int groupId;
@@ -102,12 +105,15 @@ final class FeedRead implements HistoryReader.Read {
     /** No unread row precedes the start of the next extent, so the page can end there. */
     private void readCandidates(List<Candidate> candidates, BlockReader blocks) throws IOException {
         candidates.sort(Comparator.comparingLong(candidate -> candidate.extent().minNanos));
+        long scannedBytes = 0;
         for (Candidate candidate : candidates) {
             Extent extent = candidate.extent();
-            if (readBytes >= query.getMaxBytes() && extent.minNanos > query.getFromNanos()) {
+            if ((readBytes >= query.getMaxBytes() || scannedBytes >= MAX_SCANNED_BYTES)
+                    && extent.minNanos > query.getFromNanos()) {
                 toNanos = extent.minNanos;
                 return;
             }
+            scannedBytes += extent.endOffset - extent.startOffset;
             blocks.readRows(candidate.segment(), extent.startOffset, extent.endOffset, this::addRow);
         }
     }
@@ -120,19 +126,17 @@ final class FeedRead implements HistoryReader.Read {
                 || feedNanos >= toNanos) {
             return;
         }
-        // Rows that a filter omits count for less, so that its pages cover more time, but are still bounded.
-        readBytes += Rows.getLength(data, offset) / 16;
-        if (DecisionRows.isInPartition(data, offset, query.getFilter())) {
-            ByteString batch = DecisionBatches.selectVerdicts(
-                    DecisionRows.getBatch(data, offset), query.getFilter().getVerdictsList());
-            if (!batch.isEmpty()) {
-                readBytes += batch.size();
-                rows.add(HistoryPage.Row.newBuilder()
-                        .setFeedNanos(feedNanos)
-                        .setKeyHigh(Rows.getKeyHigh(data, offset))
-                        .setBatch(UnsafeByteOperations.unsafeWrap(batch.toByteArray()))
-                        .build());
-            }
+
+        ByteString batch = DecisionBatches.selectVerdicts(
+                DecisionRows.selectPartition(data, offset, query.getFilter()),
+                query.getFilter().getVerdictsList());
+        if (!batch.isEmpty()) {
+            readBytes += batch.size();
+            rows.add(HistoryPage.Row.newBuilder()
+                    .setFeedNanos(feedNanos)
+                    .setKeyHigh(Rows.getKeyHigh(data, offset))
+                    .setBatch(UnsafeByteOperations.unsafeWrap(batch.toByteArray()))
+                    .build());
         }
     }
 

@@ -1,10 +1,10 @@
 package io.shunt.decisionlog.history;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.FeedCursor;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.FeedRequest;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 /** The text form of a {@link FeedCursor}. It ends with a checksum, because a damaged position would skip records. */
 public final class FeedCursors {
     private static final int MAX_LENGTH = 1 << 20;
+    private static final int MAX_UNPACKED_BYTES = 512;
 
     private FeedCursors() {}
 
-    public static String encode(FeedCursor cursor) {
-        byte[] content = cursor.toByteArray();
+    /** 0.5.0 refuses a packed cursor. */
+    public static String encode(FeedCursor cursor, boolean mayPack) {
+        byte[] content = mayPack && cursor.getSerializedSize() > MAX_UNPACKED_BYTES
+                ? PackedCursors.pack(cursor)
+                : cursor.toByteArray();
         return Base64.getUrlEncoder()
                 .withoutPadding()
                 .encodeToString(ByteBuffer.allocate(content.length + Integer.BYTES)
@@ -66,13 +70,16 @@ public final class FeedCursors {
             byte[] content = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
             boolean isIntact =
                     content.length > 0 && ByteBuffer.wrap(bytes).getInt(content.length) == computeChecksum(content);
-            return isIntact ? FeedCursor.parseFrom(content) : null;
-        } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+            if (!isIntact) {
+                return null;
+            }
+            return content[0] == PackedCursors.MARKER ? PackedCursors.unpack(content) : FeedCursor.parseFrom(content);
+        } catch (IllegalArgumentException | IOException _) {
             return null;
         }
     }
 
-    private static int computeChecksum(byte[] content) {
+    static int computeChecksum(byte[] content) {
         var checksum = new CRC32C();
         checksum.update(content);
         return (int) checksum.getValue();

@@ -15,8 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,16 +30,41 @@ final class FeedFences {
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final class Fence {
+    /** An older fence may precede a correction of the clocks. */
+    private static final long MAX_PREVIOUS_AGE_NANOS = SECONDS.toNanos(5);
 
+    enum State {
+        RUNNING,
+        CONFIRMED,
+        FAILED
+    }
+
+    static final class Fence {
+        /** On the event loop's clock, as is {@link #sentNanos}. */
         final long startNanos;
-        final List<Consumer<OptionalLong>> waiters = new ArrayList<>();
 
-        @Nullable
-        OptionalLong outcome;
+        /** The feed time of the group's previous fence if that was recent and confirmed, else 0. */
+        final long previousClosedNanos;
 
-        Fence(long startNanos) {
+        final boolean followsFailure;
+        final List<Runnable> waiters = new ArrayList<>();
+        State state = State.RUNNING;
+
+        /** When the last attempt began. */
+        long sentNanos;
+
+        /** The feed time of the last attempt. */
+        long closedNanos;
+
+        /** The earlier of this coordinator's and the group's wall time at the end. */
+        long presentNanos;
+
+        private Fence(long startNanos, @Nullable Fence previous) {
             this.startNanos = startNanos;
+            Fence recent =
+                    previous != null && startNanos - previous.startNanos < MAX_PREVIOUS_AGE_NANOS ? previous : null;
+            previousClosedNanos = recent != null && recent.state == State.CONFIRMED ? recent.closedNanos : 0;
+            followsFailure = recent != null && recent.state == State.FAILED;
         }
     }
 
@@ -56,19 +79,15 @@ final class FeedFences {
         this.writer = writer;
     }
 
-    /** Passes a recent time before which the group is closed to {@code onOutcome}, or none after a timeout. */
-    void closeGroup(ReplicaGroup group, Consumer<OptionalLong> onOutcome) {
+    /** Returns the group's running or recent fence, or else starts one. */
+    Fence getFence(ReplicaGroup group) {
         Fence fence = fenceByGroupId.get(group.getId());
-        if (fence == null || (fence.outcome != null && loop.nanoTime() - fence.startNanos >= INTERVAL_NANOS)) {
-            fence = new Fence(loop.nanoTime());
+        if (fence == null || (fence.state != State.RUNNING && loop.nanoTime() - fence.startNanos >= INTERVAL_NANOS)) {
+            fence = new Fence(loop.nanoTime(), fence);
             fenceByGroupId.put(group.getId(), fence);
             writeFence(group, fence);
         }
-        if (fence.outcome == null) {
-            fence.waiters.add(onOutcome);
-        } else {
-            onOutcome.accept(fence.outcome);
-        }
+        return fence;
     }
 
     /** A replica refuses a fence until it has saved a lease for it. */
@@ -77,6 +96,8 @@ final class FeedFences {
         var row = new EncodedScan(
                 group.getStations(0), Instant.EPOCH.plusNanos(feedNanos), new RowKey(0, 0), DecisionRows.FENCE_PAYLOAD);
         long endNanos = fence.startNanos + TIMEOUT_NANOS;
+        fence.sentNanos = loop.nanoTime();
+        fence.closedNanos = feedNanos;
         writer.writeDecisionRow(
                 row,
                 endNanos - loop.nanoTime(),
@@ -88,9 +109,9 @@ final class FeedFences {
                         loop.schedule(RETRY_NANOS, () -> writeFence(group, fence));
                         return;
                     }
-                    OptionalLong outcome = failure == null ? OptionalLong.of(feedNanos) : OptionalLong.empty();
-                    fence.outcome = outcome;
-                    fence.waiters.forEach(waiter -> waiter.accept(outcome));
+                    fence.state = failure == null ? State.CONFIRMED : State.FAILED;
+                    fence.presentNanos = clock.getEarliestNanos(group);
+                    fence.waiters.forEach(Runnable::run);
                     fence.waiters.clear();
                 }));
         loop.execute(writer::flushEarly);

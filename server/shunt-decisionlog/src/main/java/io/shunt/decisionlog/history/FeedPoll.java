@@ -3,337 +3,357 @@ package io.shunt.decisionlog.history;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.api.Limits;
+import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Topology;
-import io.shunt.protocol.codec.DecisionBatches;
-import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.wire.FeedCursor;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.FeedFilter;
 import io.shunt.protocol.wire.FeedQuery;
 import io.shunt.protocol.wire.FeedRequest;
 import io.shunt.protocol.wire.FeedResponse;
 import io.shunt.protocol.wire.HistoryPage;
-import io.shunt.protocol.wire.HistoryRequest;
-import io.shunt.protocol.wire.RemovedCoordinator;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.storage.store.FeedHorizon;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One request for the feed. In each round it closes every group, and unites the pages of a read quorum. It ends after the first round
- * that finds a record or a gap, or when its wait ends. Only the event loop calls it.
+ * One request for the feed. Each group is closed with a fence and then read, by itself, and those that are furthest behind go first. The
+ * request ends when its page is full, or when it has records or its wait has ended and only slow groups are left. Only the event loop calls it.
  */
 final class FeedPoll {
-    static final String PURGED_EARLY_REASON =
-            "rows were purged before the end of their retention, because clocks were wrong";
-
-    static final String ACCEPTED_LOSS_REASON = "an operator accepted the loss of the group's rows with accept-loss";
-    static final String RECOVERY_REASON =
-            "a recovery of the catalog may have lost replica groups or coordinators, whose records are then only on their disks";
-    static final String CATALOG_NAME = "catalog";
-
     /** A row less far beyond the fence waits for a later fence. */
     private static final long MIN_FUTURE_NANOS = SECONDS.toNanos(30);
 
-    private static final int MAX_PAGE_BYTES = 2 << 20;
-    private static final int MIN_GROUP_PAGE_BYTES = 64 << 10;
-    private static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(2);
-    /** A removed coordinator still answers the queries that it accepted before it learned of that. */
-    private static final Duration REMOVAL_MARGIN = Limits.MAX_DEADLINE.multipliedBy(2);
+    private static final int MIN_GROUP_PAGE_BYTES = 128 << 10;
+    private static final int MAX_GROUP_PAGE_BYTES = 1 << 20;
 
+    /** A page does not wait for an older fence or read while another group has been read. */
+    private static final long SLOW_OPERATION_NANOS = SECONDS.toNanos(1);
+
+    /** After this long, a page with records starts no further read of a group that it has read. */
+    private static final long FILL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** An empty page that has not caught up takes this long, so that a caller without a wait does not spin. */
+    private static final long MIN_STALLED_WAIT_NANOS = SECONDS.toNanos(1);
+
+    /** A group that is this far behind its previous fence does not wait for the next one. */
+    private static final long MIN_BACKLOG_NANOS = SECONDS.toNanos(1);
+
+    /** What the polls of one event loop share. */
+    record Services(EventLoop loop, FeedFences fences, FeedReads reads, Supplier<Topology> topologySource) {}
+
+    private enum Phase {
+        IDLE,
+        QUEUED,
+        /** Its fence or read is running, and the page waits for that. */
+        AWAITED,
+        /** Its fence or read is running, but is slow or likely to fail. */
+        LAGGING
+    }
+
+    private static final class GroupPoll {
+        ReplicaGroup group;
+        Phase phase = Phase.IDLE;
+        long operationStartNanos;
+        Cancellable subscription = () -> {};
+        long closedNanos;
+
+        /** The fence of {@link #closedNanos} was sent no earlier than one interval before the request. */
+        boolean hasRecentFence;
+
+        int reservedBytes;
+        int readCount;
+        boolean isCaughtUp;
+
+        GroupPoll(ReplicaGroup group) {
+            this.group = group;
+        }
+    }
+
+    private final Services services;
     private final EventLoop loop;
-    private final FeedFences fences;
-    private final GroupReader reader;
-    private final Supplier<Topology> topologySource;
     private final FeedFilter filter;
-    private final FeedCursor.Builder cursor;
+    private final FeedPage page;
+    private final int maxPageBytes;
+    private final long startNanos;
     private final long waitEndNanos;
     private final long deadlineNanos;
-    private final Consumer<@Nullable FeedResponse> onFinished;
-    private final FeedResponse.Builder response = FeedResponse.newBuilder();
-    private int pendingCount;
+    private final Consumer<FeedResponse> onResponse;
+    private final Consumer<Failure> onFailure;
+    private final Map<Integer, GroupPoll> pollByGroupId = new LinkedHashMap<>();
+    private final Queue<GroupPoll> queue;
+    private Cancellable timer = () -> {};
+    private int awaitedCount;
+
+    /** The sizes that the reads since the last tick may return. */
+    private long reservedBytes;
+
+    private long presentNanos;
     private boolean hasReadGroup;
-    /** Some group's page of this round ended before its fence. */
-    private boolean hasMore;
+    private boolean hasBusyReplicas;
+    private boolean isAdvanceScheduled;
+    private boolean isFinished;
 
-    private int caughtUpCount;
-    private int groupCount;
-
-    /** {@code onFinished} gets null if no group could be read. */
+    /** Throws {@link ShuntException} for an invalid cursor. The page exceeds {@code maxPageBytes} by at most one group's part. */
     FeedPoll(
-            EventLoop loop,
-            FeedFences fences,
-            GroupReader reader,
-            Supplier<Topology> topologySource,
+            Services services,
             FeedRequest request,
+            int maxPageBytes,
             long deadlineNanos,
-            Consumer<@Nullable FeedResponse> onFinished) {
-        this.loop = loop;
-        this.fences = fences;
-        this.reader = reader;
-        this.topologySource = topologySource;
+            Consumer<FeedResponse> onResponse,
+            Consumer<Failure> onFailure) {
+        this.services = services;
+        this.loop = services.loop();
         this.filter = request.getFilter();
-        this.cursor = FeedCursors.decode(request).toBuilder();
-        this.waitEndNanos = Math.min(deadlineNanos, loop.nanoTime() + MILLISECONDS.toNanos(request.getWaitMillis()));
+        this.page = new FeedPage(FeedCursors.decode(request));
+        this.maxPageBytes = maxPageBytes;
+        this.startNanos = loop.nanoTime();
+        this.waitEndNanos = startNanos + MILLISECONDS.toNanos(request.getWaitMillis());
         this.deadlineNanos = deadlineNanos;
-        this.onFinished = onFinished;
+        this.onResponse = onResponse;
+        this.onFailure = onFailure;
+        presentNanos = MILLISECONDS.toNanos(loop.wallTimeMillis());
+        queue = new PriorityQueue<>(Comparator.<GroupPoll>comparingInt(poll -> poll.readCount)
+                .thenComparingLong(poll -> page.getPositionNanos(poll.group.getId())));
     }
 
     /** Returns the earliest position in any group that has one, or 0. */
     long getPositionNanos() {
-        return topologySource.get().getState().getGroupsList().stream()
-                .filter(group -> cursor.containsPositionNanosByGroupId(group.getId()))
-                .mapToLong(group -> cursor.getPositionNanosByGroupIdOrThrow(group.getId()))
-                .min()
-                .orElse(0);
+        return page.getPositionNanos(services.topologySource().get());
     }
 
-    void startRound() {
-        Topology topology = topologySource.get();
-        reportRemovals(topology);
-        reportRecovery(topology);
-        List<ReplicaGroup> groups = topology.getState().getGroupsList().stream()
-                .filter(group -> !topology.isGroupEmpty(group.getId()))
-                .toList();
-        hasReadGroup |= groups.isEmpty();
-        hasMore = false;
-        caughtUpCount = 0;
-        groupCount = groups.size();
-        pendingCount = groups.size() + 1;
-        int maxBytes = Math.max(MIN_GROUP_PAGE_BYTES, MAX_PAGE_BYTES / pendingCount);
-        groups.forEach(group -> fences.closeGroup(group, closedNanos -> {
-            if (closedNanos.isPresent()) {
-                readGroup(group, closedNanos.getAsLong(), maxBytes);
+    /** Calls one of the callbacks once in a later event. */
+    void start() {
+        pollGroups();
+        tick();
+    }
+
+    private void pollGroups() {
+        Topology topology = services.topologySource().get();
+        page.addCatalogGaps(topology);
+        for (ReplicaGroup group : topology.getState().getGroupsList()) {
+            if (!topology.isGroupEmpty(group.getId())) {
+                GroupPoll poll = pollByGroupId.computeIfAbsent(group.getId(), _ -> new GroupPoll(group));
+                poll.group = group;
+                if (poll.phase == Phase.IDLE) {
+                    closeGroup(poll);
+                }
+            }
+        }
+    }
+
+    private void tick() {
+        long nowNanos = loop.nanoTime();
+        for (GroupPoll poll : pollByGroupId.values()) {
+            releaseBytes(poll);
+            if (poll.phase == Phase.AWAITED && nowNanos - poll.operationStartNanos >= SLOW_OPERATION_NANOS) {
+                setPhase(poll, Phase.LAGGING);
+            }
+        }
+        long endNanos = nowNanos < waitEndNanos ? Math.min(waitEndNanos, deadlineNanos) : deadlineNanos;
+        timer = loop.schedule(Math.clamp(endNanos - nowNanos, 1, FeedFences.INTERVAL_NANOS), () -> {
+            if (page.getByteCount() == 0 && isWaiting()) {
+                pollGroups();
+            }
+            tick();
+        });
+        scheduleAdvance();
+    }
+
+    private void closeGroup(GroupPoll poll) {
+        FeedFences.Fence fence = services.fences().getFence(poll.group);
+        if (fence.state != FeedFences.State.RUNNING) {
+            finishFence(poll, fence);
+        } else if (fence.previousClosedNanos - MIN_BACKLOG_NANOS > page.getPositionNanos(poll.group.getId())) {
+            enqueueRead(poll, fence.previousClosedNanos, /* isRecent= */ false);
+        } else {
+            poll.operationStartNanos = fence.startNanos;
+            setPhase(poll, fence.followsFailure ? Phase.LAGGING : Phase.AWAITED);
+            Runnable waiter = () -> finishFence(poll, fence);
+            fence.waiters.add(waiter);
+            poll.subscription = () -> fence.waiters.remove(waiter);
+        }
+    }
+
+    private void finishFence(GroupPoll poll, FeedFences.Fence fence) {
+        if (fence.state == FeedFences.State.CONFIRMED) {
+            presentNanos = Math.min(presentNanos, fence.presentNanos);
+            enqueueRead(poll, fence.closedNanos, fence.sentNanos >= startNanos - FeedFences.INTERVAL_NANOS);
+        } else {
+            setPhase(poll, Phase.IDLE);
+        }
+    }
+
+    private void enqueueRead(GroupPoll poll, long closedNanos, boolean isRecent) {
+        poll.closedNanos = closedNanos;
+        poll.hasRecentFence = isRecent;
+        setPhase(poll, Phase.QUEUED);
+        queue.add(poll);
+    }
+
+    private void setPhase(GroupPoll poll, Phase phase) {
+        awaitedCount += (phase == Phase.AWAITED ? 1 : 0) - (poll.phase == Phase.AWAITED ? 1 : 0);
+        poll.phase = phase;
+        scheduleAdvance();
+    }
+
+    private void releaseBytes(GroupPoll poll) {
+        reservedBytes -= poll.reservedBytes;
+        poll.reservedBytes = 0;
+    }
+
+    private void scheduleAdvance() {
+        if (!isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            loop.execute(this::advance);
+        }
+    }
+
+    /** Starts the reads for which the page has space, and ends the request if it is complete. */
+    private void advance() {
+        isAdvanceScheduled = false;
+        if (isFinished) {
+            return;
+        }
+        boolean hasRecords = page.getByteCount() > 0;
+        while (!queue.isEmpty() && page.getByteCount() + reservedBytes < maxPageBytes) {
+            GroupPoll poll = queue.remove();
+            if (hasRecords && poll.readCount > 0 && loop.nanoTime() - startNanos >= FILL_TIMEOUT_NANOS) {
+                setPhase(poll, Phase.IDLE);
             } else {
-                finishGroup();
-            }
-        }));
-        finishGroup();
-    }
-
-    private void reportRemovals(Topology topology) {
-        long reportedMillis = cursor.getRemovalsThroughMillis();
-        for (RemovedCoordinator removal : topology.getState().getRemovedCoordinatorsList()) {
-            if (removal.getRemovedAtMillis() > reportedMillis) {
-                cursor.setRemovalsThroughMillis(
-                        Math.max(cursor.getRemovalsThroughMillis(), removal.getRemovedAtMillis()));
-                addGap(
-                        removal.getId(),
-                        null,
-                        Instant.ofEpochMilli(removal.getRemovedAtMillis()).plus(REMOVAL_MARGIN),
-                        "the coordinator was removed; any records that it had not replicated are in its data directory");
+                readGroup(poll);
             }
         }
-    }
-
-    private void reportRecovery(Topology topology) {
-        long lossMillis = topology.getLastLossMillis();
-        if (lossMillis > cursor.getRecoveriesThroughMillis()) {
-            cursor.setRecoveriesThroughMillis(lossMillis);
-            addGap(CATALOG_NAME, null, Instant.ofEpochMilli(lossMillis), RECOVERY_REASON);
+        boolean isComplete = awaitedCount == 0
+                && queue.isEmpty()
+                && (page.getByteCount() > 0 || (!isWaiting() && (hasReadGroup || !hasLaggingGroup())));
+        if (isComplete || isFull() || loop.nanoTime() >= deadlineNanos) {
+            finish();
         }
     }
 
-    private void reportAcceptedLoss(ReplicaGroup group, List<HistoryPage> pages) {
-        long lossNanos = findMaximum(pages, HistoryPage::getAcceptedLossNanos);
-        if (lossNanos > cursor.getAcceptedLossNanosByGroupIdOrDefault(group.getId(), 0)) {
-            cursor.putAcceptedLossNanosByGroupId(group.getId(), lossNanos);
-            addGap(GroupReader.formatName(group), null, Instant.EPOCH.plusNanos(lossNanos), ACCEPTED_LOSS_REASON);
-        }
+    private boolean isWaiting() {
+        return loop.nanoTime() < waitEndNanos
+                || (loop.nanoTime() - startNanos < MIN_STALLED_WAIT_NANOS && !isCaughtUp());
     }
 
-    static long findMaximum(List<HistoryPage> pages, ToLongFunction<HistoryPage> field) {
-        return pages.stream().mapToLong(field).max().orElseThrow();
+    private boolean isFull() {
+        return page.getByteCount() >= maxPageBytes;
+    }
+
+    private boolean isCaughtUp() {
+        return pollByGroupId.values().stream().allMatch(poll -> poll.isCaughtUp);
+    }
+
+    private boolean hasLaggingGroup() {
+        return pollByGroupId.values().stream().anyMatch(poll -> poll.phase == Phase.LAGGING);
     }
 
     /** Reads in the epoch that confirmed the fence, or a later one. */
-    private void readGroup(ReplicaGroup fencedGroup, long closedNanos, int maxBytes) {
-        ReplicaGroup group =
-                Objects.requireNonNullElse(topologySource.get().findGroup(fencedGroup.getStations(0)), fencedGroup);
-        long fromNanos = cursor.getPositionNanosByGroupIdOrDefault(group.getId(), 0);
-        if (fromNanos > closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
-            rewindGroup(group);
-            fromNanos = 0;
+    private void readGroup(GroupPoll poll) {
+        poll.group = Objects.requireNonNullElse(
+                services.topologySource().get().findGroup(poll.group.getStations(0)), poll.group);
+        if (page.getPositionNanos(poll.group.getId()) > poll.closedNanos + FeedHorizon.MAX_LEAD_NANOS) {
+            page.rewindGroup(poll.group);
         }
-        if (fromNanos > closedNanos) {
-            checkGeneration(group, closedNanos);
-            return;
-        }
-        if (fromNanos == closedNanos) {
-            caughtUpCount++;
-            hasReadGroup = true;
-            finishGroup();
-            return;
-        }
-        FeedQuery query = FeedQuery.newBuilder()
-                .setFromNanos(fromNanos)
-                .setToNanos(closedNanos)
-                .setFilter(filter)
-                .setMaxBytes(maxBytes)
-                .build();
-        read(group, query, pages -> {
-            if (pages.isEmpty()) {
-                finishGroup();
-            } else if (!rewindAfterReset(group, query, pages) && addPages(group, query, pages)) {
-                readFutureRows(group, query, pages);
-            } else {
-                hasMore = true;
-                finishGroup();
-            }
-        });
-    }
-
-    /** A cursor is ahead of {@code closedNanos} after another coordinator's later fence, or after a reset. Only a page shows which. */
-    private void checkGeneration(ReplicaGroup group, long closedNanos) {
-        FeedQuery query = FeedQuery.newBuilder()
-                .setFromNanos(closedNanos - 1)
-                .setToNanos(closedNanos)
-                .setFilter(filter)
-                .setMaxBytes(MIN_GROUP_PAGE_BYTES)
-                .build();
-        read(group, query, pages -> {
-            if (!pages.isEmpty()) {
-                hasReadGroup = true;
-                if (rewindAfterReset(group, query, pages)) {
-                    hasMore = true;
-                } else {
-                    caughtUpCount++;
-                }
-            }
-            finishGroup();
-        });
-    }
-
-    /** Returns whether the group has accepted rows behind the cursor, which then starts again. */
-    private boolean rewindAfterReset(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        long generation = findMaximum(pages, HistoryPage::getFeedGeneration);
-        if (generation <= cursor.getGenerationByGroupIdOrDefault(group.getId(), 0)) {
-            return false;
-        }
-        cursor.putGenerationByGroupId(group.getId(), generation);
-        if (query.getFromNanos() != 0) {
-            rewindGroup(group);
-        }
-        return query.getFromNanos() != 0;
-    }
-
-    private void rewindGroup(ReplicaGroup group) {
-        cursor.removePositionNanosByGroupId(group.getId()).removeFutureNanosByGroupId(group.getId());
-        addGap(
-                GroupReader.formatName(group),
-                null,
-                null,
-                "the clocks were wrong, so the feed starts again at the oldest record");
-    }
-
-    /** Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their time comes. */
-    private void readFutureRows(ReplicaGroup group, FeedQuery fencedQuery, List<HistoryPage> fencedPages) {
-        long loadedNanos = findMaximum(fencedPages, HistoryPage::getFutureRowsLoadedNanos);
-        if (loadedNanos > cursor.getFutureRowsLoadedNanosByGroupIdOrDefault(group.getId(), 0)) {
-            cursor.putFutureRowsLoadedNanosByGroupId(group.getId(), loadedNanos)
-                    .removeFutureNanosByGroupId(group.getId());
-        }
-        long endNanos = findMaximum(fencedPages, HistoryPage::getEndNanos);
-        long fromNanos = Math.max(
-                fencedQuery.getToNanos() + MIN_FUTURE_NANOS, cursor.getFutureNanosByGroupIdOrDefault(group.getId(), 0));
-        if (fromNanos >= endNanos) {
-            caughtUpCount++;
-            finishGroup();
-            return;
-        }
-        FeedQuery query = fencedQuery.toBuilder()
-                .setFromNanos(fromNanos)
-                .setToNanos(endNanos)
-                .setIsUnfenced(true)
-                .build();
-        read(group, query, pages -> {
-            pages.stream().mapToLong(HistoryPage::getToNanos).min().ifPresent(toNanos -> {
-                addRows(pages, toNanos);
-                cursor.putFutureNanosByGroupId(group.getId(), toNanos);
-                hasMore = true;
-            });
-            finishGroup();
-        });
-    }
-
-    private void read(ReplicaGroup group, FeedQuery query, Consumer<List<HistoryPage>> onPages) {
-        reader.read(
-                group,
-                HistoryRequest.newBuilder().setFeed(query),
-                Math.min(deadlineNanos, loop.nanoTime() + READ_TIMEOUT_NANOS),
-                onPages);
-    }
-
-    /** Returns whether the pages reach the end of the query. */
-    private boolean addPages(ReplicaGroup group, FeedQuery query, List<HistoryPage> pages) {
-        reportAcceptedLoss(group, pages);
-        long fromNanos = findMaximum(pages, HistoryPage::getFromNanos);
-        long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElseThrow();
-        String name = GroupReader.formatName(group);
-        Instant from = Instant.EPOCH.plusNanos(query.getFromNanos());
-        if (fromNanos > query.getFromNanos() && query.getFromNanos() != 0) {
-            addGap(
-                    name,
-                    from,
-                    Instant.EPOCH.plusNanos(fromNanos),
-                    "the retention ended before the cursor reached these records");
-        } else if (pages.stream().anyMatch(HistoryPage::getLacksPurgedRows)) {
-            addGap(name, from, Instant.EPOCH.plusNanos(toNanos), PURGED_EARLY_REASON);
-        }
-        // The page passes all that has expired, so that one gap covers it.
-        long endNanos = Math.max(toNanos, Math.min(fromNanos, query.getToNanos()));
-        addRows(pages, endNanos);
-        cursor.putPositionNanosByGroupId(group.getId(), endNanos);
-        hasReadGroup = true;
-        return endNanos == query.getToNanos();
-    }
-
-    private void addRows(List<HistoryPage> pages, long endNanos) {
-        Set<Long> keys = new HashSet<>();
-        pages.stream()
-                .flatMap(page -> page.getRowsList().stream())
-                .filter(row -> row.getFeedNanos() < endNanos && keys.add(row.getKeyHigh()))
-                .sorted(Comparator.comparingLong(HistoryPage.Row::getFeedNanos))
-                .forEach(row -> response.addBatches(row.getBatch()));
-    }
-
-    private void addGap(String source, @Nullable Instant from, @Nullable Instant to, String reason) {
-        response.addBatches(DecisionBatches.encodeGapBatch(source, DecisionCodec.encodeGap(from, to, reason)));
-    }
-
-    /** An empty page that is not at the end of the feed is returned only near the deadline. */
-    private void finishGroup() {
-        if (--pendingCount > 0) {
-            return;
-        }
-        long nowNanos = loop.nanoTime();
-        boolean isEmpty = response.getBatchesCount() == 0;
-        if (isEmpty && hasMore && nowNanos + READ_TIMEOUT_NANOS < deadlineNanos) {
-            loop.execute(this::startRound);
-        } else if (isEmpty && nowNanos < waitEndNanos) {
-            loop.schedule(Math.min(FeedFences.INTERVAL_NANOS, waitEndNanos - nowNanos), this::startRound);
-        } else if (isEmpty && !hasReadGroup) {
-            onFinished.accept(null);
+        long fromNanos = page.getPositionNanos(poll.group.getId());
+        if (fromNanos == poll.closedNanos) {
+            finishTurn(poll, /* isAtFence= */ true);
+        } else if (fromNanos > poll.closedNanos) {
+            // A cursor is ahead after another coordinator's later fence, or after a reset. Only a page shows which.
+            startRead(
+                    poll,
+                    createQuery(poll.closedNanos - 1, poll.closedNanos),
+                    (_, pages) -> finishTurn(poll, !page.rewindAfterReset(poll.group, pages)));
         } else {
-            Topology topology = topologySource.get();
-            boolean hasUnreadGroup = topology.getState().getGroupsList().stream()
-                    .anyMatch(group -> !topology.isGroupEmpty(group.getId())
-                            && !cursor.containsPositionNanosByGroupId(group.getId()));
-            onFinished.accept(response.setCursor(FeedCursors.encode(cursor.build()))
-                    .setIsCaughtUp(caughtUpCount == groupCount)
-                    .setPositionNanos(hasUnreadGroup ? 0 : getPositionNanos())
+            startRead(poll, createQuery(fromNanos, poll.closedNanos), (query, pages) -> addPages(poll, query, pages));
+        }
+    }
+
+    private void addPages(GroupPoll poll, FeedQuery query, List<HistoryPage> pages) {
+        if (!page.rewindAfterReset(poll.group, pages)) {
+            page.addFencedPages(poll.group, query, pages);
+        }
+        long positionNanos = page.getPositionNanos(poll.group.getId());
+        long futureNanos = Math.max(positionNanos + MIN_FUTURE_NANOS, page.getFutureNanos(poll.group.getId()));
+        long endNanos = HistoryGaps.findMaximum(pages, HistoryPage::getEndNanos);
+        if (positionNanos < poll.closedNanos || futureNanos >= endNanos) {
+            finishTurn(poll, positionNanos >= poll.closedNanos);
+            return;
+        }
+        // Clocks that were all wrong can have left rows far in the future. The feed has them now, and again when their
+        // time comes.
+        startRead(poll, createQuery(futureNanos, endNanos).setIsUnfenced(true), (_, futurePages) -> {
+            page.addFuturePages(poll.group, futurePages);
+            finishTurn(poll, page.getFutureNanos(poll.group.getId()) >= endNanos);
+        });
+    }
+
+    private FeedQuery.Builder createQuery(long fromNanos, long toNanos) {
+        return FeedQuery.newBuilder()
+                .setFromNanos(fromNanos)
+                .setToNanos(toNanos)
+                .setFilter(filter)
+                .setMaxBytes(
+                        Math.clamp(maxPageBytes / pollByGroupId.size(), MIN_GROUP_PAGE_BYTES, MAX_GROUP_PAGE_BYTES));
+    }
+
+    /** {@code onPages} gets the pages of a read quorum, unless the read fails or the page is full by then. */
+    private void startRead(GroupPoll poll, FeedQuery.Builder query, BiConsumer<FeedQuery, List<HistoryPage>> onPages) {
+        FeedReads.Read read = services.reads().getRead(poll.group, query.build());
+        poll.operationStartNanos = read.isFinished() ? loop.nanoTime() : read.startNanos;
+        long ageNanos = loop.nanoTime() - poll.operationStartNanos;
+        setPhase(poll, ageNanos < SLOW_OPERATION_NANOS ? Phase.AWAITED : Phase.LAGGING);
+        poll.reservedBytes = ageNanos < FeedFences.INTERVAL_NANOS ? query.getMaxBytes() : 0;
+        reservedBytes += poll.reservedBytes;
+        poll.subscription = read.addListener((readQuery, result) -> {
+            releaseBytes(poll);
+            setPhase(poll, Phase.IDLE);
+            hasBusyReplicas |= result.isOverloaded();
+            if (result.pages().isEmpty() || isFull()) {
+                return false;
+            }
+            poll.isCaughtUp = false;
+            onPages.accept(readQuery, result.pages());
+            return true;
+        });
+    }
+
+    private void finishTurn(GroupPoll poll, boolean isAtFence) {
+        hasReadGroup = true;
+        poll.readCount++;
+        poll.isCaughtUp = isAtFence && poll.hasRecentFence;
+        setPhase(poll, Phase.IDLE);
+        if (!poll.isCaughtUp) {
+            closeGroup(poll);
+        }
+    }
+
+    private void finish() {
+        isFinished = true;
+        timer.cancel();
+        pollByGroupId.values().forEach(poll -> poll.subscription.cancel());
+        if (hasReadGroup || page.getByteCount() > 0 || pollByGroupId.isEmpty()) {
+            onResponse.accept(page.takeResponse(services.topologySource().get(), presentNanos)
+                    .setIsCaughtUp(isCaughtUp())
                     .build());
+        } else if (hasBusyReplicas) {
+            onFailure.accept(GroupReader.createOverloadFailure());
+        } else {
+            onFailure.accept(Failures.create(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "no replica group has answered with a write quorum and a read quorum in time"));
         }
     }
 }

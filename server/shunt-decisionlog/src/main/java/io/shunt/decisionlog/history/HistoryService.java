@@ -32,13 +32,19 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.storage.write.QuorumWriter;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Answers parcel lookups, rule statistics, the feed and reads of recall jobs on one event loop of a coordinator, and passes other requests on. */
 public final class HistoryService implements Component, AdminHandler {
     private static final int MAX_RUNNING_COUNT = 64;
     private static final int MAX_CONSUMER_COUNT = 256;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    /** The running reads of the feed get smaller pages beyond this, down to a share of {@link #MAX_RUNNING_COUNT}. */
+    private static final int SHARED_PAGE_BYTES = 32 << 20;
+
     private static final long MAX_RESERVED_NANOS = SECONDS.toNanos(5);
 
     private final NodeContext context;
@@ -47,9 +53,11 @@ public final class HistoryService implements Component, AdminHandler {
     private final BackgroundExecutor background;
     private final TopologyPinner pinner;
     private final GroupReader reader;
-    private final FeedFences fences;
+    private final FeedPoll.Services feedServices;
+    private final StatisticsLookup.Memory statisticsMemory = new StatisticsLookup.Memory();
     private final Set<String> consumerGaugeNames = new HashSet<>();
     private Topology topology = new Topology(ClusterState.getDefaultInstance());
+    private final LongAdder feedFailureCounter;
     private int lookupCount;
     private int pollCount;
     private int jobLookupCount;
@@ -68,7 +76,9 @@ public final class HistoryService implements Component, AdminHandler {
         this.background = background;
         this.pinner = pinner;
         reader = new GroupReader(context);
-        fences = new FeedFences(loop, writer, clock);
+        feedFailureCounter = context.metrics().getCounter("decision_feed_failures_total");
+        feedServices = new FeedPoll.Services(
+                loop, new FeedFences(loop, writer, clock), new FeedReads(loop, reader), () -> topology);
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
             context.metrics()
                     .registerGauge(
@@ -139,7 +149,8 @@ public final class HistoryService implements Component, AdminHandler {
                                             request.getDecisions(),
                                             reports,
                                             findings -> finishLookup(
-                                                    AdminResponse.newBuilder().setDecisions(findings), onResponse))
+                                                    AdminResponse.newBuilder().setDecisions(findings), onResponse),
+                                            failure -> failLookup(failure, onFailure))
                                     .start(topology, reader, deadlineNanos));
                 case STATISTICS ->
                     startLookup(
@@ -169,7 +180,7 @@ public final class HistoryService implements Component, AdminHandler {
 
     /**
      * Collects the coordinators' unconfirmed records, pins the topology, and then runs {@code readGroups}, which must end with {@link
-     * #finishLookup}. A record that its coordinator no longer has at the first step is confirmed, and so is found by the last.
+     * #finishLookup} or {@link #failLookup}. A record that its coordinator no longer has at the first step is confirmed, and so is found by the last.
      */
     private void startLookup(
             DecisionsRequest search,
@@ -185,10 +196,10 @@ public final class HistoryService implements Component, AdminHandler {
                 timeoutNanos - Math.min(timeoutNanos / 3, MAX_RESERVED_NANOS),
                 reports -> {
                     lookupCount++;
-                    pinTopology(deadlineNanos, () -> readGroups.accept(reports.getDecisions()), failure -> {
-                        lookupCount--;
-                        onFailure.accept(failure);
-                    });
+                    pinTopology(
+                            deadlineNanos,
+                            () -> readGroups.accept(reports.getDecisions()),
+                            failure -> failLookup(failure, onFailure));
                 },
                 onFailure);
     }
@@ -199,14 +210,17 @@ public final class HistoryService implements Component, AdminHandler {
             long deadlineNanos,
             Consumer<AdminResponse> onResponse,
             Consumer<Failure> onFailure) {
-        var _ = new StatisticsLookup(query, background)
+        var _ = new StatisticsLookup(query, background, statisticsMemory)
                 .start(coordinatorReports, topology, reader, deadlineNanos)
                 .whenComplete((counts, error) -> {
                     if (error == null) {
                         finishLookup(AdminResponse.newBuilder().setStatistics(counts), onResponse);
                     } else {
-                        lookupCount--;
-                        onFailure.accept(Failures.create(ErrorCode.INTERNAL, String.valueOf(error)));
+                        failLookup(
+                                error.getCause() instanceof ShuntException refusal
+                                        ? Failures.fromException(refusal)
+                                        : Failures.create(ErrorCode.INTERNAL, String.valueOf(error)),
+                                onFailure);
                     }
                 });
     }
@@ -216,20 +230,24 @@ public final class HistoryService implements Component, AdminHandler {
         onResponse.accept(response.build());
     }
 
+    private void failLookup(Failure failure, Consumer<Failure> onFailure) {
+        lookupCount--;
+        onFailure.accept(failure);
+    }
+
     private void pinTopology(long deadlineNanos, Runnable onPinned, Consumer<Failure> onFailure) {
-        var isPinned = new CompletableFuture<Boolean>();
-        Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> isPinned.complete(false));
-        var _ = isPinned.thenAccept(hasPin -> {
-            timer.cancel();
-            if (!hasPin) {
-                onFailure.accept(Failures.create(
-                        ErrorCode.CATALOG_UNAVAILABLE,
-                        "cause=pin: no majority of the catalog replicas answered in time"));
-                return;
-            }
-            onPinned.run();
+        var hasEnded = new AtomicBoolean();
+        Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> {
+            hasEnded.set(true);
+            onFailure.accept(Failures.create(
+                    ErrorCode.CATALOG_UNAVAILABLE, "cause=pin: no majority of the catalog replicas answered in time"));
         });
-        pinner.pinTopology(() -> isPinned.complete(true));
+        pinner.pinTopology(() -> {
+            if (!hasEnded.getAndSet(true)) {
+                timer.cancel();
+                onPinned.run();
+            }
+        });
     }
 
     private void lookUpRecallJobs(
@@ -264,18 +282,24 @@ public final class HistoryService implements Component, AdminHandler {
                 && !Topology.NAME_PATTERN.matcher(request.getConsumer()).matches()) {
             throw ShuntException.invalidArgument("consumer does not match the pattern " + Topology.NAME_PATTERN);
         }
-        var poll = new FeedPoll(loop, fences, reader, () -> topology, request, deadlineNanos, response -> {
-            pollCount--;
-            if (response == null) {
-                onFailure.accept(Failures.create(
-                        ErrorCode.INPUT_UNAVAILABLE, "no replica group has a write quorum and a read quorum"));
-            } else {
-                onResponse.accept(AdminResponse.newBuilder().setFeed(response).build());
-            }
-        });
+        var poll = new FeedPoll(
+                feedServices,
+                request,
+                Math.min(MAX_PAGE_BYTES, SHARED_PAGE_BYTES / (pollCount + 1)),
+                deadlineNanos,
+                response -> {
+                    pollCount--;
+                    onResponse.accept(
+                            AdminResponse.newBuilder().setFeed(response).build());
+                },
+                failure -> {
+                    pollCount--;
+                    feedFailureCounter.increment();
+                    onFailure.accept(failure);
+                });
         reportPosition(request, poll.getPositionNanos());
         pollCount++;
-        poll.startRound();
+        poll.start();
     }
 
     /** A consumer that has stopped keeps its last position, so that an alert sees its backlog grow. */

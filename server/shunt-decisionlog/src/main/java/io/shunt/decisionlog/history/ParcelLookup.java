@@ -8,6 +8,7 @@ import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionReports;
 import io.shunt.protocol.wire.DecisionsRequest;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.HistoryPage;
 import io.shunt.protocol.wire.HistoryRequest;
 import io.shunt.protocol.wire.ParcelQuery;
@@ -25,15 +26,31 @@ public final class ParcelLookup {
     private final DecisionsRequest request;
     private final DecisionReports.Builder reports;
     private final Consumer<DecisionReports> onFinished;
+    private final Consumer<Failure> onFailure;
     private long findingBytes;
+    private final long fromNanos;
+
+    /** No earlier record is certain to be found. */
     private long retainedFromNanos;
+
+    /** A gap that ends earlier is omitted. */
+    private long expiredNanos;
+
     private int pendingCount;
+    private boolean isOverloaded;
 
     /** {@code coordinatorReports} have the records that were unconfirmed before this lookup. */
-    ParcelLookup(DecisionsRequest request, DecisionReports coordinatorReports, Consumer<DecisionReports> onFinished) {
+    ParcelLookup(
+            DecisionsRequest request,
+            DecisionReports coordinatorReports,
+            Consumer<DecisionReports> onFinished,
+            Consumer<Failure> onFailure) {
+        this.onFailure = onFailure;
         this.request = request;
         this.reports = coordinatorReports.toBuilder();
         this.onFinished = onFinished;
+        fromNanos = request.hasFrom() ? Rows.toEpochNanos(ScanCodec.decodeTime(request.getFrom())) : 0;
+        retainedFromNanos = fromNanos;
     }
 
     /** {@code topology} must have been pinned after the coordinators' reports. */
@@ -42,20 +59,18 @@ public final class ParcelLookup {
                 ParcelQuery.newBuilder().setParcel(request.getParcel()).setIncludesScans(request.getIsParcelLookup());
         if (request.hasFrom()) {
             query.setFrom(request.getFrom());
-            retainedFromNanos = Rows.toEpochNanos(ScanCodec.decodeTime(request.getFrom()));
         }
-        if (topology.getLastLossMillis() > 0) {
-            reports.addReportsBuilder()
-                    .setCoordinator(FeedPoll.CATALOG_NAME)
-                    .addGaps(DecisionCodec.encodeGap(
-                            null, Instant.ofEpochMilli(topology.getLastLossMillis()), FeedPoll.RECOVERY_REASON));
-        }
+        HistoryGaps.listLookupGaps(topology, reports.build())
+                .forEach(gap -> reports.addReportsBuilder()
+                        .setCoordinator(gap.coordinator())
+                        .addGaps(HistoryGaps.encodeGap(gap)));
         pendingCount = 1;
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
             if (!topology.isGroupEmpty(group.getId())) {
                 pendingCount++;
-                reader.read(group, HistoryRequest.newBuilder().setParcel(query), deadlineNanos, pages -> {
-                    reports.addReports(mergePages(group, pages));
+                reader.read(group, HistoryRequest.newBuilder().setParcel(query), deadlineNanos, result -> {
+                    isOverloaded |= result.isOverloaded();
+                    reports.addReports(mergePages(group, result.pages()));
                     finishGroup();
                 });
             }
@@ -64,11 +79,7 @@ public final class ParcelLookup {
     }
 
     private DecisionReport.Builder mergePages(ReplicaGroup group, List<HistoryPage> pages) {
-        String name = GroupReader.formatName(group);
-        if (pages.isEmpty()) {
-            return DecisionCodec.createEmptyReport(
-                    name, "fewer than read_quorum=%d replicas answered".formatted(group.getReadQuorum()));
-        }
+        String name = HistoryGaps.formatName(group);
         DecisionReport.Builder report = DecisionReport.newBuilder()
                 .setCoordinator(name)
                 .addAllScans(pages.stream()
@@ -89,18 +100,13 @@ public final class ParcelLookup {
         }
         findingBytes += byteCount;
         pages.forEach(page -> retainedFromNanos = Math.max(retainedFromNanos, page.getFromNanos()));
-        long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElseThrow();
+        expiredNanos = Math.max(expiredNanos, HistoryGaps.findExpiredNanos(pages));
+        long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElse(Long.MAX_VALUE);
         if (toNanos != Long.MAX_VALUE) {
             report.addGaps(createSizeGap(toNanos));
         }
-        if (pages.stream().anyMatch(HistoryPage::getLacksPurgedRows)) {
-            report.addGaps(DecisionCodec.encodeGap(null, null, FeedPoll.PURGED_EARLY_REASON));
-        }
-        long lossNanos = FeedPoll.findMaximum(pages, HistoryPage::getAcceptedLossNanos);
-        if (lossNanos > 0) {
-            report.addGaps(
-                    DecisionCodec.encodeGap(null, Instant.EPOCH.plusNanos(lossNanos), FeedPoll.ACCEPTED_LOSS_REASON));
-        }
+        HistoryGaps.listGroupGaps(group, pages, request.hasFrom() ? Math.max(1, fromNanos) : 0)
+                .forEach(gap -> report.addGaps(HistoryGaps.encodeGap(gap)));
         return report;
     }
 
@@ -112,17 +118,23 @@ public final class ParcelLookup {
     }
 
     private void finishGroup() {
-        if (--pendingCount == 0) {
+        if (--pendingCount > 0) {
+            return;
+        }
+        if (isOverloaded) {
+            onFailure.accept(GroupReader.createOverloadFailure());
+        } else {
             reports.getReportsBuilderList()
                     .forEach(request.getIsParcelLookup() ? this::removeExpiredGaps : this::addCoverage);
             onFinished.accept(reports.build());
         }
     }
 
+    /** A lookup with a start reports what has expired since as a gap, so it omits only the gaps before that start. */
     private void removeExpiredGaps(DecisionReport.Builder report) {
+        long startNanos = request.hasFrom() ? fromNanos : expiredNanos;
         List<DecisionGap> gaps = report.getGapsList().stream()
-                .filter(gap ->
-                        !gap.hasTo() || Rows.toEpochNanos(ScanCodec.decodeTime(gap.getTo())) >= retainedFromNanos)
+                .filter(gap -> !gap.hasTo() || Rows.toEpochNanos(ScanCodec.decodeTime(gap.getTo())) >= startNanos)
                 .toList();
         report.clearGaps().addAllGaps(gaps);
     }

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog.history;
 
+import io.shunt.api.DecisionHistory;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
@@ -92,12 +93,15 @@ record RecallJobLookup(
                 group,
                 request,
                 deadlineNanos,
-                pages -> pages.stream()
+                result -> result.pages().stream()
                         .flatMap(page -> page.getRowsList().stream())
                         .findFirst()
                         .ifPresentOrElse(
                                 row -> onResponse.accept(response.setBatch(row.getBatch())),
-                                () -> onFailure.accept(describeAbsence(group, pages))));
+                                () -> onFailure.accept(
+                                        result.isOverloaded()
+                                                ? GroupReader.createOverloadFailure()
+                                                : describeAbsence(group, result.pages()))));
     }
 
     private static Failure describeAbsence(ReplicaGroup group, List<HistoryPage> pages) {
@@ -105,9 +109,13 @@ record RecallJobLookup(
                 ? Failures.create(
                         ErrorCode.INPUT_UNAVAILABLE,
                         "cause=quorum: fewer than read_quorum=%d replicas of %s, which has the job's rows, answered"
-                                .formatted(group.getReadQuorum(), GroupReader.formatName(group)))
+                                .formatted(group.getReadQuorum(), HistoryGaps.formatName(group)))
                 : Failures.create(
                         ErrorCode.OUTSIDE_RETENTION,
-                        "the job's rows have expired, or an operator has accepted their loss; start the job again");
+                        "the job's rows are gone: %s; start the job again"
+                                .formatted(HistoryGaps.listGroupGaps(group, pages, 0).stream()
+                                        .map(DecisionHistory.Gap::reason)
+                                        .findFirst()
+                                        .orElse("they have expired")));
     }
 }

@@ -3,9 +3,13 @@ package io.shunt.decisionlog.history;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.DecisionHistory;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.codec.DecisionCodec;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.wire.DecisionBatch;
@@ -21,26 +25,37 @@ import io.shunt.protocol.wire.StatisticsResponse;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.statistics.HitCollector;
 import io.shunt.storage.statistics.RuleCounter;
-import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 
 /** Unites the rule counts of a read quorum of every replica group, and the unconfirmed records. The event loop calls it, and only the executor uses its counter and gaps. */
 final class StatisticsLookup {
     private static final int MAX_KEY_COUNT = 1 << 19;
 
+    /** About the ratio of a counter and its decoded samples to one encoded page. */
+    private static final int HEAP_BYTES_PER_PAGE_BYTE = 4;
+
+    /** The heap that the running lookups of one event loop hold. A lookup that runs alone may exceed the limit. */
+    static final class Memory {
+        private static final long MAX_BYTES = 256 << 20;
+
+        private long reservedBytes;
+    }
+
+    private final Memory memory;
     private final StatisticsQuery query;
     private final BackgroundExecutor background;
     private final CompletableFuture<StatisticsResponse> response = new CompletableFuture<>();
     private final RuleCounter counter = new RuleCounter(MAX_KEY_COUNT);
     private final Set<ByteString> gapBatches = new LinkedHashSet<>();
     private int pendingCount;
+    private long reservedBytes;
 
-    StatisticsLookup(StatisticsQuery query, BackgroundExecutor background) {
+    StatisticsLookup(StatisticsQuery query, BackgroundExecutor background, Memory memory) {
+        this.memory = memory;
         this.background = background;
         this.query = query;
     }
@@ -48,30 +63,47 @@ final class StatisticsLookup {
     /** {@code topology} must have been pinned after {@code coordinatorReports}, which have the records that were unconfirmed then. The future completes on the event loop. */
     CompletableFuture<StatisticsResponse> start(
             DecisionReports coordinatorReports, Topology topology, GroupReader reader, long deadlineNanos) {
-        submitStep(() -> addLoss(topology.getLastLossMillis()));
+        submitStep(
+                () -> HistoryGaps.listLookupGaps(topology, coordinatorReports).forEach(this::addGap));
         submitStep(() -> addReports(coordinatorReports));
         pendingCount = 1;
         for (ReplicaGroup group : topology.getState().getGroupsList()) {
             if (!topology.isGroupEmpty(group.getId())) {
                 pendingCount++;
-                reader.read(group, HistoryRequest.newBuilder().setStatistics(query), deadlineNanos, pages -> {
-                    submitStep(() -> addPages(group, pages));
+                reader.read(group, HistoryRequest.newBuilder().setStatistics(query), deadlineNanos, result -> {
+                    addResult(group, result);
                     finishGroup();
                 });
             }
         }
         finishGroup();
-        return response;
+        return response.whenComplete((_, _) -> memory.reservedBytes -= reservedBytes);
+    }
+
+    /** The groups mostly count the same rules, so the largest page determines the size of the counter. */
+    private void addResult(ReplicaGroup group, GroupReader.Result result) {
+        long pageBytes = result.pages().stream()
+                .mapToLong(page -> page.getRuleSamples().size())
+                .max()
+                .orElse(0);
+        long addedBytes = Math.max(0, HEAP_BYTES_PER_PAGE_BYTE * pageBytes - reservedBytes);
+        if (result.isOverloaded()) {
+            response.completeExceptionally(Failures.toException(GroupReader.createOverloadFailure()));
+        } else if (addedBytes > 0
+                && memory.reservedBytes > reservedBytes
+                && memory.reservedBytes + addedBytes > Memory.MAX_BYTES) {
+            response.completeExceptionally(new ShuntException(
+                    ErrorCode.OVERLOADED,
+                    "cause=memory: reads of rule statistics hold reserved_bytes=%d".formatted(memory.reservedBytes)));
+        } else if (!response.isDone()) {
+            reservedBytes += addedBytes;
+            memory.reservedBytes += addedBytes;
+            submitStep(() -> addPages(group, result.pages()));
+        }
     }
 
     private void submitStep(Runnable step) {
         background.submit(Executors.callable(step, true), _ -> {}, response::completeExceptionally);
-    }
-
-    private void addLoss(long lossMillis) {
-        if (lossMillis > 0) {
-            addGapUpTo(FeedPoll.CATALOG_NAME, Instant.ofEpochMilli(lossMillis), FeedPoll.RECOVERY_REASON);
-        }
     }
 
     private void addReports(DecisionReports reports) {
@@ -88,27 +120,13 @@ final class StatisticsLookup {
     }
 
     private void addPages(ReplicaGroup group, List<HistoryPage> pages) {
-        String name = GroupReader.formatName(group);
-        if (pages.isEmpty()) {
-            addGapUpTo(
-                    name, null, "fewer than read_quorum=%d replicas answered in time".formatted(group.getReadQuorum()));
-            return;
-        }
+
         for (HistoryPage page : pages) {
             counter.addSamples(DecisionCodec.decodeSamples(page.getRuleSamples()), pages.size());
             page.getRowsList().forEach(row -> addGaps(row.getBatch()));
         }
-        long purgedNanos = FeedPoll.findMaximum(pages, HistoryPage::getFromNanos);
-        if (query.getFromMinute() > 0 && purgedNanos > MINUTES.toNanos(query.getFromMinute())) {
-            addGapUpTo(name, Instant.EPOCH.plusNanos(purgedNanos), "the retention of these records has ended");
-        }
-        if (pages.stream().anyMatch(HistoryPage::getLacksPurgedRows)) {
-            addGapUpTo(name, null, FeedPoll.PURGED_EARLY_REASON);
-        }
-        long lossNanos = FeedPoll.findMaximum(pages, HistoryPage::getAcceptedLossNanos);
-        if (lossNanos > 0) {
-            addGapUpTo(name, Instant.EPOCH.plusNanos(lossNanos), FeedPoll.ACCEPTED_LOSS_REASON);
-        }
+        HistoryGaps.listGroupGaps(group, pages, MINUTES.toNanos(query.getFromMinute()))
+                .forEach(this::addGap);
     }
 
     private void addGaps(ByteString encodedBatch) {
@@ -116,8 +134,8 @@ final class StatisticsLookup {
         batch.getGapsList().forEach(gap -> addGap(batch.getCoordinator(), gap));
     }
 
-    private void addGapUpTo(String source, @Nullable Instant to, String reason) {
-        addGap(source, DecisionCodec.encodeGap(null, to, reason));
+    private void addGap(DecisionHistory.Gap gap) {
+        addGap(gap.coordinator(), HistoryGaps.encodeGap(gap));
     }
 
     /** Ignores a gap outside the query's minutes. */
@@ -130,7 +148,7 @@ final class StatisticsLookup {
     }
 
     private void finishGroup() {
-        if (--pendingCount == 0) {
+        if (--pendingCount == 0 && !response.isDone()) {
             background.submit(this::createResponse, response::complete, response::completeExceptionally);
         }
     }

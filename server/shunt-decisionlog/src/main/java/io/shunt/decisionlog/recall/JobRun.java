@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ final class JobRun {
 
     private long failingSinceNanos;
 
+    /** Present while a checkpoint waits for the confirmation of its decision records. */
+    private OptionalLong barrierStartNanos = OptionalLong.empty();
+
     JobRun(NodeContext context, JobServices services, Supplier<Topology> topologySource, RecallJobRecord job) {
         this.context = context;
         this.loop = context.loop();
@@ -102,6 +106,9 @@ final class JobRun {
 
     /** Returns an empty string unless the run has only failed for a while. */
     String getStallReason() {
+        if (barrierStartNanos.isPresent() && loop.nanoTime() - barrierStartNanos.getAsLong() >= STALL_TIMEOUT_NANOS) {
+            return "INPUT_UNAVAILABLE: cause=decision_log: no replica group has confirmed the records of the job's verdicts";
+        }
         return transientFailure == null || loop.nanoTime() - failingSinceNanos < STALL_TIMEOUT_NANOS
                 ? ""
                 : shortenMessage(transientFailure.getCode() + ": " + transientFailure.getMessage());
@@ -235,7 +242,11 @@ final class JobRun {
                         .clearUnfinishedGroups()
                         .addAllUnfinishedGroups(positionByGroupId.values())
                         .build());
-        services.recordBarrier().accept(() -> commitChange(change, this::finishSave));
+        barrierStartNanos = OptionalLong.of(loop.nanoTime());
+        services.recordBarrier().accept(() -> {
+            barrierStartNanos = OptionalLong.empty();
+            commitChange(change, this::finishSave);
+        });
     }
 
     private void addStep(StepResult step) {

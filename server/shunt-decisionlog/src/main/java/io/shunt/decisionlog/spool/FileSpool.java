@@ -112,6 +112,16 @@ public final class FileSpool implements Spool {
     }
 
     @Override
+    public SpoolRun getRun() {
+        return directory.run;
+    }
+
+    @Override
+    public long getLeftoverBytes(long fileId) {
+        return requireNonNull(backlogBytesByFileId.get(fileId));
+    }
+
+    @Override
     public long tryAppend(ByteString frame) {
         if (FrameCodec.HEADER_BYTES + frame.size() > directory.fileBytes || isFull() || isClosed) {
             return 0;
@@ -238,10 +248,11 @@ public final class FileSpool implements Spool {
 
     @Override
     public void setConfirmedMillis(long newConfirmedMillis) {
-        boolean isFirst = confirmedMillis == 0 && newConfirmedMillis != 0;
+        boolean isUrgent = confirmedMillis == 0 ? newConfirmedMillis != 0 : newConfirmedMillis < confirmedMillis;
         confirmedMillis = newConfirmedMillis;
-        if (isFirst) {
-            // Otherwise the gap of a crash before the periodic save would have no start.
+        if (isUrgent) {
+            // Otherwise the gap of a crash before the periodic save would have no start, or, after a backward
+            // step of the clock, a start that is later than its records.
             runInBackground("mark", directory::saveConfirmedTime);
         }
     }

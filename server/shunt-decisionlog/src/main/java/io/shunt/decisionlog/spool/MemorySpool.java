@@ -22,10 +22,22 @@ public final class MemorySpool implements Spool {
         private final Set<Long> syncedIds = new HashSet<>();
         private long lastFileId;
         private Loss loss = Loss.NEW_DISK;
+        private SpoolRun run = new SpoolRun(0);
 
         /** Drops the files that are not synced. */
         public void losePower() {
             framesByFileId.keySet().retainAll(syncedIds);
+        }
+
+        /** Returns a backup of the disk. */
+        public Files copy() {
+            var copy = new Files();
+            framesByFileId.forEach((id, frames) -> copy.framesByFileId.put(id, List.copyOf(frames)));
+            copy.syncedIds.addAll(syncedIds);
+            copy.lastFileId = lastFileId;
+            copy.loss = loss;
+            copy.run = new SpoolRun(run.getNumber());
+            return copy;
         }
 
         public int getFileCount() {
@@ -49,6 +61,19 @@ public final class MemorySpool implements Spool {
         leftovers =
                 isFirstLoop ? new Leftovers(List.copyOf(files.framesByFileId.keySet()), files.loss, 0) : Leftovers.NONE;
         files.loss = Loss.UNCLEAN_STOP;
+        if (isFirstLoop) {
+            files.run = new SpoolRun(files.run.getNumber());
+        }
+    }
+
+    @Override
+    public SpoolRun getRun() {
+        return files.run;
+    }
+
+    @Override
+    public long getLeftoverBytes(long fileId) {
+        return FrameCodec.countBytes(requireNonNull(files.framesByFileId.get(fileId)));
     }
 
     @Override

@@ -35,6 +35,11 @@ public interface Spool {
     /** Only the first event loop of a node gets any. */
     Leftovers getLeftovers();
 
+    SpoolRun getRun();
+
+    /** Returns the size of a leftover file. */
+    long getLeftoverBytes(long fileId);
+
     /** Appends a frame to the active file, which may be a new one, and returns the id of that file, or 0 if none has space. */
     long tryAppend(ByteString frame);
 

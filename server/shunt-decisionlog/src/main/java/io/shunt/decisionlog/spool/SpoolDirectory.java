@@ -42,6 +42,7 @@ public final class SpoolDirectory {
 
     final long maxBytes;
     final int fileBytes;
+    final SpoolRun run;
     /** The size of the files that are not mapped. */
     final AtomicLong backlogBytes = new AtomicLong();
 
@@ -74,6 +75,8 @@ public final class SpoolDirectory {
                 backlogBytes.addAndGet(Files.size(file));
             }
         }
+        String runNumber = locateRunMarker(dataDirectory).readValue();
+        run = new SpoolRun(runNumber != null && runNumber.matches("\\d{1,18}") ? Long.parseLong(runNumber) : 0);
         Matcher marker = readMarker(dataDirectory);
         Spool.Loss loss;
         long confirmedMillis;
@@ -153,6 +156,7 @@ public final class SpoolDirectory {
         isComplete &= isLoopComplete;
         closedBytes += byteCount;
         if (++closedCount == spools.size() && isComplete) {
+            locateRunMarker(dataDirectory).writeValue(Long.toString(run.getNumber()));
             locateMarker(dataDirectory).writeValue(getConfirmedMillis() + "-stopped-" + closedBytes);
         }
     }
@@ -170,15 +174,22 @@ public final class SpoolDirectory {
         }
     }
 
-    private static boolean isEmpty(Path file) throws IOException {
+    /** An unreadable file may have frames, and its replay reports the gap. */
+    private static boolean isEmpty(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             return Arrays.equals(input.readNBytes(FrameCodec.HEADER_BYTES), new byte[FrameCodec.HEADER_BYTES]);
+        } catch (IOException _) {
+            return false;
         }
     }
 
     private static Matcher readMarker(Path dataDirectory) throws IOException {
         return MARKER_VALUE.matcher(
                 Objects.requireNonNullElse(locateMarker(dataDirectory).readValue(), ""));
+    }
+
+    private static MarkerFile locateRunMarker(Path dataDirectory) {
+        return new MarkerFile(dataDirectory, "decisions.run-");
     }
 
     private static MarkerFile locateMarker(Path dataDirectory) {
