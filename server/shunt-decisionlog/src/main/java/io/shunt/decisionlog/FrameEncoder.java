@@ -87,6 +87,12 @@ final class FrameEncoder {
     private int appendRow(Decisions.Decision decision) throws IOException {
         RowDecision match = encodeMatch(decision.match());
         List<? extends @Nullable Integer> scores = decision.scores();
+        for (int index = 0; index < scores.size(); index++) {
+            Integer score = scores.get(index);
+            if (score != null && score == DecisionBatches.ABSENT_SCORE) {
+                match = match.toBuilder().addLowestScoreIndexes(index).build();
+            }
+        }
         int length = match.getSerializedSize()
                 + CodedOutputStream.computeBytesSize(RowDecision.SCAN_FIELD_NUMBER, decision.payload());
         for (int index = 0; index < scores.size(); index++) {

@@ -2,6 +2,7 @@ package io.shunt.decisionlog;
 
 import static io.shunt.decisionlog.TestCluster.listParcels;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.Decision;
@@ -13,6 +14,7 @@ import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.decisionlog.spool.MemorySpool;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.execution.result.Decisions.QueryType;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -330,6 +333,35 @@ class DecisionLogTest {
         }
 
         assertThat(decisions.size()).isEqualTo(2_000);
+    }
+
+    @Test
+    void continuedLookupPassesATimeWithTooManyFindings() {
+        Instant time = cluster.getTime().truncatedTo(ChronoUnit.MILLIS);
+        for (int count = 0; count < 10; count++) {
+            cluster.tryRecord(cluster.createDecisions(
+                    QueryType.SCREEN,
+                    List.of(cluster.createScan(0, "P")),
+                    new Match(Verdict.BLOCK, List.of("r".repeat(900_000)))));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.recordScreen("P");
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.findParcel("P", time).gaps())
+                .extracting(DecisionHistory.Gap::from, DecisionHistory.Gap::to)
+                .containsExactly(tuple(time, time), tuple(time.plusNanos(1), null));
+        assertThat(cluster.findParcel("P", time.plusNanos(1)).decisions()).hasSize(1);
+    }
+
+    @Test
+    void recordTellsTheLowestScoreFromAnAbsentOne() {
+        var item = new Decisions.Decision(
+                ScanCodec.encode(cluster.createScan(0, "P")), Arrays.asList(Integer.MIN_VALUE, null), Match.CLEAR);
+
+        cluster.tryRecord(new Decisions(1, QueryType.SCREEN, TestCluster.SNAPSHOT, 1, 300, List.of(item)));
+
+        assertThat(cluster.readFeed(null).decisions().getFirst().scores()).isEqualTo(Map.of("risk", Integer.MIN_VALUE));
     }
 
     @Test

@@ -84,7 +84,8 @@ final class DecisionIterator implements Iterator<Decision> {
     private Map<String, Integer> decodeScores(RowDecision row) {
         Map<String, Integer> scores = new LinkedHashMap<>();
         for (int index = 0; index < row.getScoresCount(); index++) {
-            if (row.getScores(index) != DecisionBatches.ABSENT_SCORE) {
+            if (row.getScores(index) != DecisionBatches.ABSENT_SCORE
+                    || row.getLowestScoreIndexesList().contains(index)) {
                 scores.put(query.getScorerNames(index), row.getScores(index));
             }
         }

@@ -102,7 +102,12 @@ public final class ParcelLookup {
         pages.forEach(page -> retainedFromNanos = Math.max(retainedFromNanos, page.getFromNanos()));
         expiredNanos = Math.max(expiredNanos, HistoryGaps.findExpiredNanos(pages));
         long toNanos = pages.stream().mapToLong(HistoryPage::getToNanos).min().orElse(Long.MAX_VALUE);
-        if (toNanos != Long.MAX_VALUE) {
+        if (request.hasFrom() && toNanos == fromNanos) {
+            Instant time = Instant.EPOCH.plusNanos(toNanos);
+            report.addGaps(DecisionCodec.encodeGap(
+                            time, time, "this one time has too many findings for a lookup; sweep it, or read the feed"))
+                    .addGaps(createSizeGap(toNanos + 1));
+        } else if (toNanos != Long.MAX_VALUE) {
             report.addGaps(createSizeGap(toNanos));
         }
         HistoryGaps.listGroupGaps(group, pages, request.hasFrom() ? Math.max(1, fromNanos) : 0)
