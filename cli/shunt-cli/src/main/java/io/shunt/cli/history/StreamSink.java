@@ -2,9 +2,9 @@ package io.shunt.cli.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.FileDescriptor;
 import io.shunt.api.DecisionPage;
 import io.shunt.protocol.file.DurableFiles;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -111,7 +111,7 @@ public final class HistoryReader {
             case STATISTICS -> Kind.STATISTICS;
             case PARCEL, RECALL_PAGE, QUERY_NOT_SET -> Kind.LOOKUP;
         };
-        Lane lane = lanes.get(kind.ordinal());
+        Lane lane = lanes.stream().filter(other -> other.kind == kind).findAny().orElseThrow();
         if (lane.waitingJobs.size() + lane.startedJobs.size() >= kind.maxJobCount) {
             return null;
         }
