@@ -8,6 +8,6 @@ A coordinator's witness learned epochs only from pins. Three of the six witnesse
 **Fix.** A coordinator whose refresh has been unanswered for 2 s fetches the topology that the leader announces, and gives it only to its witness. Queries still use only pinned topologies.
 No message changed.
 
-**Limit.** The witness records only a topology of its own generation, because an older pinned one would otherwise count as a conflict.
+**Limit.** The witness records only a topology of its own generation, because an older pinned one would otherwise count as a conflict. That left [a deadlock after a seal](seal-deadlocks-activation.md).
 
 **Test.** That seed in `RandomFaultRunTest`.

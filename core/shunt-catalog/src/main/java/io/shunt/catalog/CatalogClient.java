@@ -56,7 +56,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     /** A refresh that is unanswered after two of these timeouts, of which a pause can cause one, means isolation. */
     private static final long REFRESH_TIMEOUT_NANOS = MILLISECONDS.toNanos(120);
 
-    /** After a refresh has been unanswered for this long, the node's witness gets its topologies from announcements. */
+    /** After a refresh has been unanswered for this long, announcements supply the replicas to ask, and the witness's topologies. */
     private static final long STALLED_REFRESH_NANOS = MILLISECONDS.toNanos(2_000);
 
     /** The limit of a request without its rules, which travel as a blob. */
@@ -212,13 +212,14 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         }
     }
 
-    /** A restarted replica answers no pin until an activation, which can wait for this node's witness to have the epoch. */
+    /** A restarted replica answers no pin until an activation, which can wait for this node's witness to have the epoch. Every replica that this node knows may also have been removed. */
     private void onAnnouncement(Peer sender, Announcement announcement) {
         if (announcement.getIsCurrent()
                 && isRefreshing
                 && context.loop().nanoTime() - refreshStartNanos >= STALLED_REFRESH_NANOS) {
             exchange.resolveMinEpoch(sender, announcement.getPosition(), getStableTopology(), position -> {
                 if (position.hasTopology() && Positions.isSameCatalog(getStableTopology(), position)) {
+                    requireNonNull(pinner).raise(position);
                     onAnnouncedTopology.accept(new Topology(position.getTopology()));
                 }
             });

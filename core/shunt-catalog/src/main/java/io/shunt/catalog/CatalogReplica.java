@@ -228,7 +228,13 @@ public final class CatalogReplica implements Component {
                 recovery.onMessage(sender.getId(), envelope.getWitness());
                 exchange.onMessage(sender, message);
                 subscription.onMessage(sender, envelope, delayNanos);
-                announceToLaggingWitness(sender, envelope.getWitness().getReply());
+                if (envelope.getWitness().hasReply()) {
+                    announceToLaggingWitness(sender, envelope.getWitness().getReply());
+                    replica.generations()
+                            .onWitnessGeneration(
+                                    envelope.getWitness().getReply().getGeneration());
+                }
+                replica.generations().getSeedTransfer().onMessage(sender, message);
                 replica.lostState().onMessage(sender, envelope.getWitness());
                 replica.barrier().getWitnesses().onMessage(sender, envelope, delayNanos);
                 replica.blobs().onMessage(sender, message);
@@ -389,11 +395,12 @@ public final class CatalogReplica implements Component {
         }
     }
 
-    /** A witness may follow a replica that lags, and a change waits for the witness. */
+    /** A witness may follow a replica that lags, and a change waits for the witness. One that has missed a seal may know no replica. */
     private void announceToLaggingWitness(Peer witness, WitnessReply reply) {
-        if (reply.getId() != 0
-                && reply.getEpoch() < replica.getState().topology().getEpoch()
-                && replica.canPropose()) {
+        ClusterState topology = replica.getState().topology();
+        boolean hasMissedSeal = reply.getTopologyGeneration().getNumber()
+                < topology.getGeneration().getNumber();
+        if ((reply.getId() != 0 || hasMissedSeal) && reply.getEpoch() < topology.getEpoch() && replica.canPropose()) {
             announce(witness);
         }
     }

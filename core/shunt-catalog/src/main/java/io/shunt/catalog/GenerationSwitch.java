@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves a replica to the next generation: after it has applied a seal, after its own recovery, or when a peer reports a later
  * generation. A generation's first state is its <em>seed</em>. A replica that cannot derive the seed from its own log starts
- * on an empty one, and catches up like any other.
+ * on an empty one. It gets the seed from a leader or, while there is none, from a removed replica. See models/seal-progress.pml.
  */
 public final class GenerationSwitch {
     private static final Logger LOG = LoggerFactory.getLogger(GenerationSwitch.class);
@@ -37,13 +38,23 @@ public final class GenerationSwitch {
     /** A replica counts as running for this long after its last heartbeat. */
     private static final long HEARTBEAT_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+    /** An empty log waits this long for a leader before it fetches the seed. */
+    private static final long SEED_DELAY_NANOS = SECONDS.toNanos(1);
+
+    /** A log that stays unreadable for this long is left for an empty one, although it may hold the seal. */
+    private static final long UNREADABLE_LOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
     private final NodeContext context;
     private final ReplicatedLog log;
     private final CatalogStateMachine stateMachine;
     private final BackgroundExecutor background;
     private final Listener listener;
     private final Map<String, Long> heartbeatNanosById = new ConcurrentHashMap<>();
+    private final SeedTransfer seedTransfer;
     private String ownAddress = "";
+    private long generationStartNanos;
+    private long nextSealSearchNanos;
+    private @Nullable Long unreadableSinceNanos;
     private boolean isSwitching;
     private @Nullable String exclusionReason;
 
@@ -73,11 +84,18 @@ public final class GenerationSwitch {
         this.stateMachine = stateMachine;
         this.background = background;
         this.listener = listener;
+        seedTransfer = new SeedTransfer(context.loop());
     }
 
     void start(Topology clusterFile) {
         ownAddress = CatalogMessages.getAddress(clusterFile, context.nodeId());
+        generationStartNanos = context.loop().nanoTime();
+        nextSealSearchNanos = generationStartNanos;
         probePeers();
+    }
+
+    SeedTransfer getSeedTransfer() {
+        return seedTransfer;
     }
 
     public CatalogGeneration getGeneration() {
@@ -111,6 +129,13 @@ public final class GenerationSwitch {
 
     /** Reads the log in the background. If its entries are unreadable, the result has only the applied state. */
     public void readLog(Consumer<LogContent> onRead) {
+        readLog(onRead, () -> {
+            CatalogState applied = stateMachine.getState();
+            onRead.accept(new LogContent(applied, applied.applyToCopy(List.of())));
+        });
+    }
+
+    private void readLog(Consumer<LogContent> onRead, Runnable onUnreadable) {
         background.submit(
                 () -> {
                     List<ByteString> commands = log.readUnappliedCommands();
@@ -119,9 +144,8 @@ public final class GenerationSwitch {
                 },
                 onRead,
                 exception -> {
-                    LOG.warn("cannot read the unapplied entries of the catalog log", exception);
-                    CatalogState applied = stateMachine.getState();
-                    onRead.accept(new LogContent(applied, applied.applyToCopy(List.of())));
+                    LOG.warn("cannot read the unapplied entries of the catalog log: {}", exception.toString());
+                    onUnreadable.run();
                 });
     }
 
@@ -153,6 +177,7 @@ public final class GenerationSwitch {
         if (generation.getNumber()
                 < listener.getKnownPin().topology().getState().getGeneration().getNumber()) {
             announceGeneration(sender);
+            fetchSeed(sender);
         } else if (generation.getNumber() > getGeneration().getNumber()) {
             sendProbe(sender);
         }
@@ -168,15 +193,78 @@ public final class GenerationSwitch {
             return;
         }
         isSwitching = true;
-        readLog(content -> {
-            isSwitching = false;
-            // The generation has started, so a stored seal with its id is committed.
-            CatalogState stored = content.stored();
-            boolean hasSeal = stored.topology()
-                    .getGeneration()
-                    .equals(position.getTopology().getGeneration());
-            enterGeneration(position, hasSeal ? stored.createSealSeed() : null, () -> {});
-        });
+        readLog(
+                content -> {
+                    isSwitching = false;
+                    enterGeneration(
+                            position, findSeed(content, position.getTopology().getGeneration()), () -> {});
+                },
+                () -> {
+                    isSwitching = false;
+                    long nowNanos = context.loop().nanoTime();
+                    unreadableSinceNanos = Objects.requireNonNullElse(unreadableSinceNanos, nowNanos);
+                    if (nowNanos - unreadableSinceNanos >= UNREADABLE_LOG_TIMEOUT_NANOS) {
+                        enterGeneration(position, null, () -> {});
+                    } else {
+                        listener.onSwitchChanged();
+                    }
+                });
+    }
+
+    /**
+     * The witnesses refuse this log once a replica of the next generation has asked them, and that replica may be down. Without
+     * its seal, {@code generation} may be that of an unfinished recovery, so it starts no empty log.
+     */
+    void onWitnessGeneration(CatalogGeneration generation) {
+        long nowNanos = context.loop().nanoTime();
+        if (!canFollowSeal(generation) || nowNanos - nextSealSearchNanos < 0) {
+            return;
+        }
+        nextSealSearchNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        readLog(
+                content -> {
+                    CatalogState seed = findSeed(content, generation);
+                    if (seed != null && canFollowSeal(generation)) {
+                        enterGeneration(describePosition(seed), seed, () -> {});
+                    }
+                },
+                () -> {});
+    }
+
+    private boolean canFollowSeal(CatalogGeneration generation) {
+        return !isSwitching && exclusionReason == null && Generations.isSealSuccessor(generation, getGeneration());
+    }
+
+    /** {@code generation} has started, so a stored seal with its id is committed. */
+    private static @Nullable CatalogState findSeed(LogContent content, CatalogGeneration generation) {
+        CatalogState stored = content.stored();
+        return stored.topology().getGeneration().equals(generation) ? stored.createSealSeed() : null;
+    }
+
+    /** A seal can commit on the removed replica and on a disk that is then lost. A fetched seed counts as an old disk. */
+    private void fetchSeed(Peer sender) {
+        ClusterState topology = listener.getKnownPin().topology().getState();
+        if (needsSeed(topology.getGeneration())
+                && listener.getKnownPin().topology().findMember(sender.getId()) == null
+                && context.loop().nanoTime() - generationStartNanos >= SEED_DELAY_NANOS) {
+            seedTransfer.fetchSeed(sender, topology.getGeneration(), records -> {
+                if (needsSeed(topology.getGeneration())) {
+                    LOG.info(
+                            "got the seed of catalog generation={} from {}",
+                            getGeneration().getNumber(),
+                            sender.getId());
+                    startLog(topology, records, () -> {});
+                }
+            });
+        }
+    }
+
+    private boolean needsSeed(CatalogGeneration generation) {
+        return !isSwitching
+                && exclusionReason == null
+                && generation.equals(getGeneration())
+                && stateMachine.getCatalogId() == 0
+                && log.getLeaderId() == null;
     }
 
     /** A disk from before the loss of every disk can have a higher generation number than the catalog that replaced it. */
@@ -193,7 +281,10 @@ public final class GenerationSwitch {
         ClusterState topology = position.getTopology();
         long number = topology.getGeneration().getNumber();
         boolean isSeal = Generations.isSealSuccessor(topology.getGeneration(), getGeneration());
+        List<ByteString> records = seed == null ? List.of() : CatalogStateMachine.encodeSnapshot(seed);
+        unreadableSinceNanos = null;
         if (!hasOwnAddress(topology)) {
+            seedTransfer.offerSeed(topology.getGeneration(), records);
             // The old log keeps running, because its peers may still need it to commit the seal.
             exclusionReason =
                     "this machine is not a replica of catalog generation=%d; stop it, or add it with: shunt node add %s"
@@ -203,16 +294,22 @@ public final class GenerationSwitch {
         } else {
             LOG.info("starting catalog generation={}", number);
             exclusionReason = null;
-            isSwitching = true;
-            log.startGeneration(topology, seed == null ? List.of() : CatalogStateMachine.encodeSnapshot(seed), () -> {
-                isSwitching = false;
-                listPeers().forEach(this::announceGeneration);
-                onStarted.run();
-                listener.onSwitchChanged();
-            });
+            seedTransfer.withdrawSeed();
+            startLog(topology, records, onStarted);
             listener.onLaterGeneration(position, isSeal);
         }
         context.loop().execute(listener::onSwitchChanged);
+    }
+
+    private void startLog(ClusterState topology, List<ByteString> seed, Runnable onStarted) {
+        isSwitching = true;
+        log.startGeneration(topology, seed, () -> {
+            isSwitching = false;
+            generationStartNanos = context.loop().nanoTime();
+            listPeers().forEach(this::announceGeneration);
+            onStarted.run();
+            listener.onSwitchChanged();
+        });
     }
 
     private static CatalogPosition describePosition(CatalogState state) {

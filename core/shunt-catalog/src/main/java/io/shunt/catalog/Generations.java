@@ -40,6 +40,15 @@ public final class Generations {
         return next.getNumber() == previous.getNumber() + 1;
     }
 
+    /** Returns whether {@code later} has a higher epoch and generation than {@code topology}, with no recovery in between. */
+    public static boolean precedesSeal(ClusterState topology, ClusterState later) {
+        return topology.getCatalogId() == later.getCatalogId()
+                && topology.getLineage().getGenerationNumber()
+                        == later.getLineage().getGenerationNumber()
+                && topology.getGeneration().getNumber() < later.getGeneration().getNumber()
+                && topology.getEpoch() < later.getEpoch();
+    }
+
     /** Orders by generation, and then by epoch. */
     public static boolean isNewer(ClusterState topology, ClusterState other) {
         long number = topology.getGeneration().getNumber();

@@ -40,7 +40,7 @@ public interface ReplicatedLog extends Component {
 
     /**
      * Replaces this log by that of the generation and the replicas of {@code topology}, and the state by {@code seed}.
-     * The log is unready from this call until it has caught up again.
+     * The log is unready from this call until it has caught up again. A log that is of that generation already only gains the seed, if it is still empty.
      *
      * @param seed the snapshot at {@link Generations#SEED_POSITION}, or no records if a peer must supply it
      * @param onStarted runs on the loop once the new log is durable, and the state is replaced

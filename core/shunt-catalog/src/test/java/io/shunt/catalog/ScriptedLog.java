@@ -12,6 +12,7 @@ import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.LogPosition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,12 @@ final class ScriptedLog implements ReplicatedLog {
 
     /** The end of this log alone. */
     final List<ByteString> uncommittedCommands = new ArrayList<>();
+
+    /** Whether this disk lacks the committed commands that it has not applied. */
+    boolean lacksUnappliedCommands;
+
+    /** While set, reading the unapplied commands fails. */
+    boolean isUnreadable;
 
     int stepDownCount;
     String haltReason;
@@ -172,8 +179,16 @@ final class ScriptedLog implements ReplicatedLog {
     }
 
     @Override
-    public List<ByteString> readUnappliedCommands() {
-        List<ByteString> commands = generation.commands();
+    public boolean isLoadingSnapshot() {
+        return !hasSeed && !generation.seed().isEmpty();
+    }
+
+    @Override
+    public List<ByteString> readUnappliedCommands() throws IOException {
+        if (isUnreadable) {
+            throw new IOException("Input/output error");
+        }
+        List<ByteString> commands = lacksUnappliedCommands ? List.of() : generation.commands();
         return Stream.concat(commands.stream().skip(appliedCount), uncommittedCommands.stream())
                 .toList();
     }

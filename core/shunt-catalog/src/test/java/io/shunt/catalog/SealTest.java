@@ -104,13 +104,13 @@ class SealTest {
         cluster.callSuccessfully(createAddition("catalog-3"));
     }
 
-    private static CatalogRequest createAddition(String nodeId) {
+    static CatalogRequest createAddition(String nodeId) {
         return CatalogRequest.newBuilder()
                 .setAddMember(TestCluster.createMember(nodeId, NodeRole.CATALOG, 0))
                 .build();
     }
 
-    private static CatalogRequest createRemoval(String nodeId) {
+    static CatalogRequest createRemoval(String nodeId) {
         return CatalogRequest.newBuilder().setRemoveMember(nodeId).build();
     }
 }

@@ -255,7 +255,11 @@ public final class TestCluster {
             }
         }
         if (role != NodeRole.CATALOG) {
-            components.add(createWitness(context));
+            CatalogWitness witness = createWitness(context);
+            components.add(witness);
+            if (role == NodeRole.COORDINATOR) {
+                clientById.get(nodeId).setAnnouncementListener(witness::recordAnnouncedTopology);
+            }
         }
         if (role == NodeRole.INTAKE) {
             components.add(new GroupRegistration(

@@ -25,12 +25,22 @@ final class GenerationDirectories {
     private static final String TOPOLOGY_FILE_NAME = "topology";
 
     private final Path root;
+    private final DirectorySync syncDirectory;
 
     /** @param topology names the generation and its replicas; null for the first generation */
     record LogDirectory(Path path, @Nullable Topology topology) {}
 
+    interface DirectorySync {
+        void sync(Path directory) throws IOException;
+    }
+
     GenerationDirectories(Path root) {
+        this(root, DurableFiles::sync);
+    }
+
+    GenerationDirectories(Path root, DirectorySync syncDirectory) {
         this.root = root;
+        this.syncDirectory = syncDirectory;
     }
 
     LogDirectory findLatestDirectory() throws IOException {
@@ -50,19 +60,28 @@ final class GenerationDirectories {
         return new LogDirectory(latest.get(), new Topology(ClusterState.parseFrom(topology)));
     }
 
-    /** Without {@code seed} records, the log is empty. */
+    /** Without {@code seed} records, the log is empty. No server may have opened the log of that generation. */
     LogDirectory createDirectory(ClusterState topology, List<ByteString> seed) throws IOException {
         Path incomplete = root.resolve("incomplete-generation");
+        LogDirectory created = getDirectory(topology);
         FileUtils.deleteFully(incomplete);
+        if (Files.exists(created.path())) {
+            // The sync of an earlier attempt has failed. Another sync could succeed without storing that rename.
+            Files.move(created.path(), incomplete, ATOMIC_MOVE);
+            FileUtils.deleteFully(incomplete);
+        }
         DurableFiles.createDirectories(incomplete);
         if (!seed.isEmpty()) {
             new RatisDirectory(incomplete).writeSeed(seed);
         }
         SnapshotFiles.write(incomplete.resolve(TOPOLOGY_FILE_NAME).toFile(), List.of(topology.toByteString()));
         DurableFiles.sync(incomplete);
-        Path path = Files.move(
-                incomplete, root.resolve(PREFIX + topology.getGeneration().getNumber()), ATOMIC_MOVE);
-        DurableFiles.sync(root);
-        return new LogDirectory(path, new Topology(topology));
+        Files.move(incomplete, created.path(), ATOMIC_MOVE);
+        syncDirectory.sync(root);
+        return created;
+    }
+
+    LogDirectory getDirectory(ClusterState topology) {
+        return new LogDirectory(root.resolve(PREFIX + topology.getGeneration().getNumber()), new Topology(topology));
     }
 }

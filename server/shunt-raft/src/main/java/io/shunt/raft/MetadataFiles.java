@@ -5,8 +5,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.shunt.protocol.file.DurableFiles;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -31,8 +33,15 @@ final class MetadataFiles {
         backupFile = logDirectory.resolve("raft-meta.backup");
     }
 
-    void writeTerm(long term) throws IOException {
-        DurableFiles.replace(termFile, "#\nterm=" + term + "\nvotedFor=\n");
+    /** Keeps a stored term of at least {@code minTerm}, and its vote. */
+    void raiseTerm(long minTerm) throws IOException {
+        Properties stored = new Properties();
+        if (!Files.notExists(termFile)) {
+            stored.load(new StringReader(readTermAndVote()));
+        }
+        if (Long.parseLong(stored.getProperty("term", "0")) < minTerm) {
+            DurableFiles.replace(termFile, "#\nterm=" + minTerm + "\nvotedFor=\n");
+        }
     }
 
     String readTermAndVote() throws IOException {

@@ -57,8 +57,19 @@ final class RatisDirectory {
     void writeSeed(List<ByteString> records) throws IOException {
         DurableFiles.createDirectories(logDirectory);
         // Ratis formats a directory that has no term, and that deletes its snapshots.
-        metadataFiles.writeTerm(Generations.SEED_POSITION.getCurrentTerm());
+        metadataFiles.raiseTerm(Generations.SEED_POSITION.getCurrentTerm());
         snapshots.writeSeed(records);
+        syncSnapshotDirectories();
+    }
+
+    /** Writes the seed into a log that has neither a snapshot nor an entry, and returns whether it had neither. It keeps the term and the vote. */
+    boolean addSeedIfEmpty(List<ByteString> records) throws IOException {
+        recoverFiles();
+        if (snapshots.hasSnapshot() || (Files.isDirectory(logDirectory) && SegmentFiles.hasSegments(logDirectory))) {
+            return false;
+        }
+        writeSeed(records);
+        return true;
     }
 
     /** Deletes the log atomically. No server may have it open. */

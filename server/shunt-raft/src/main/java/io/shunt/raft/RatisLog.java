@@ -119,6 +119,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void startGeneration(ClusterState nextTopology, List<ByteString> seed, Runnable onStarted) {
         RatisSession previous = session;
+        boolean isOpen = nextTopology.getGeneration().equals(generation);
         haltReason = "starting the next catalog generation";
         if (previous != null) {
             previous.fail(haltReason);
@@ -126,29 +127,33 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         }
         fileExecutor.execute(() -> {
             closeSession(previous);
-            createGeneration(nextTopology, seed, onStarted);
+            createGeneration(nextTopology, seed, isOpen, onStarted);
         });
     }
 
-    /** It blocks. */
-    private void createGeneration(ClusterState nextTopology, List<ByteString> seed, Runnable onStarted) {
+    /** It blocks. {@code isOpen} tells that the closed session was of that generation, and may have received a snapshot. */
+    private void createGeneration(
+            ClusterState nextTopology, List<ByteString> seed, boolean isOpen, Runnable onStarted) {
         if (isClosed) {
             return;
         }
         try {
-            LogDirectory created = generationDirectories.createDirectory(nextTopology, seed);
-            requireNonNull(catalog).restoreSnapshot(seed);
+            LogDirectory created = isOpen
+                    ? generationDirectories.getDirectory(nextTopology)
+                    : generationDirectories.createDirectory(nextTopology, seed);
+            boolean isSeedStored =
+                    !seed.isEmpty() && (!isOpen || new RatisDirectory(created.path()).addSeedIfEmpty(seed));
+            requireNonNull(catalog).restoreSnapshot(isSeedStored ? seed : List.of());
             context.loop().execute(() -> {
                 haltReason = null;
                 failure = null;
                 openGeneration(
-                        created,
-                        seed.isEmpty() ? RaftLog.INVALID_LOG_INDEX : Generations.SEED_POSITION.getEntryIndex());
+                        created, isSeedStored ? Generations.SEED_POSITION.getEntryIndex() : RaftLog.INVALID_LOG_INDEX);
                 onStarted.run();
             });
         } catch (IOException e) {
             LOG.error("cannot create the log of the next generation in {}; retrying", directory, e);
-            scheduleRetry(() -> fileExecutor.execute(() -> createGeneration(nextTopology, seed, onStarted)));
+            scheduleRetry(() -> fileExecutor.execute(() -> createGeneration(nextTopology, seed, isOpen, onStarted)));
         }
     }
 

@@ -104,17 +104,23 @@ final class SegmentFiles {
         }
     }
 
-    private static List<Segment> readSegments(Path logDirectory, ContentReader reader) throws IOException {
-        List<LogSegmentPath> files;
+    static boolean hasSegments(Path logDirectory) throws IOException {
+        return !listSegments(logDirectory).isEmpty();
+    }
+
+    private static List<LogSegmentPath> listSegments(Path logDirectory) throws IOException {
         try (Stream<Path> paths = Files.list(logDirectory)) {
-            files = paths.filter(Files::isRegularFile)
+            return paths.filter(Files::isRegularFile)
                     .map(LogSegmentPath::matchLogSegment)
                     .filter(Objects::nonNull)
                     .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
                     .toList();
         }
+    }
+
+    private static List<Segment> readSegments(Path logDirectory, ContentReader reader) throws IOException {
         List<Segment> segments = new ArrayList<>();
-        for (LogSegmentPath file : files) {
+        for (LogSegmentPath file : listSegments(logDirectory)) {
             segments.add(readSegment(file, reader));
         }
         return segments;

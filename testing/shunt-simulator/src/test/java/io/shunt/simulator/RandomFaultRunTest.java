@@ -52,14 +52,11 @@ class RandomFaultRunTest {
         assertThat(run.report().checked().queries()).isPositive();
     }
 
-    /** Known issue. See journal/bugs/seeds-of-release-0.5.md. */
+    /** See journal/bugs/seal-has-one-copy.md and journal/bugs/seal-deadlocks-activation.md. */
     @ParameterizedTest
     @ValueSource(longs = {290000110, 290001797})
     void answersACatalogRequestAfterTheFaultsHaveEnded(long seed) {
-        List<String> failures = RandomFaultRun.run(seed).failures();
-
-        KnownIssue.expectFailure(
-                "no answer within deadline_ms=2000", () -> assertThat(failures).isEmpty());
+        assertThat(RandomFaultRun.run(seed).failures()).isEmpty();
     }
 
     /** Known issue. See journal/bugs/seeds-of-release-0.5.md. */

@@ -157,7 +157,7 @@ public final class QuorumPinner {
     }
 
     /** Makes later rounds establish {@code position}, which a replica has applied, on a majority. */
-    private void raise(CatalogPosition position) {
+    public void raise(CatalogPosition position) {
         long previousEpoch = highest.topology().getEpoch();
         highest = Positions.merge(highest, position);
         if (highest.topology().getEpoch() > previousEpoch) {

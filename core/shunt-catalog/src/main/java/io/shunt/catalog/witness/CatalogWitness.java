@@ -86,6 +86,10 @@ public final class CatalogWitness implements Component {
         if (generation.equals(Generations.getGeneration(recorded))) {
             return state.getEpoch() >= recorded.getEpoch() && findLostRevocation(state) != 0;
         }
+        if (Generations.precedesSeal(state, recorded)) {
+            // A pin can end with it after an announcement has supplied the recorded one.
+            return false;
+        }
         // Up to 0.3.0, a recovery kept the generation number 0.
         return !Generations.isNewer(state, recorded)
                 || (generation.getNumber() == 0
@@ -106,23 +110,25 @@ public final class CatalogWitness implements Component {
         ClusterState state = topology.getState();
         hasConflict = conflictsWith(topology);
         lostRevocationId = hasConflict ? findLostRevocation(state) : 0;
-        CatalogGeneration generation = Generations.getGeneration(state);
-        if (!hasConflict
-                && Generations.isNewer(state, record.getTopology())
-                && generation.getNumber() >= record.getGeneration().getNumber()) {
-            enterGeneration(generation);
-            setTopology(state);
-            flushRecord();
+        if (!hasConflict) {
+            recordTopology(state);
         }
     }
 
-    /** Records a committed topology that the node does not act on yet, unless it is of another generation than the record. */
+    /** Records a committed topology that the node does not act on yet. */
     public void recordAnnouncedTopology(Topology topology) {
-        boolean isSameGeneration = !record.hasTopology()
-                || Generations.getGeneration(topology.getState())
-                        .equals(Generations.getGeneration(record.getTopology()));
-        if (isSameGeneration && !hasConflict && !conflictsWith(topology)) {
-            onTopology(topology);
+        if (!conflictsWith(topology)) {
+            recordTopology(topology.getState());
+        }
+    }
+
+    private void recordTopology(ClusterState topology) {
+        CatalogGeneration generation = Generations.getGeneration(topology);
+        if (Generations.isNewer(topology, record.getTopology())
+                && generation.getNumber() >= record.getGeneration().getNumber()) {
+            enterGeneration(generation);
+            setTopology(topology);
+            flushRecord();
         }
     }
 
@@ -258,9 +264,8 @@ public final class CatalogWitness implements Component {
                 recordHead(request.getHead());
             }
             reply.setIsGranted(applyRequest(request)).setPosition(record.getPosition());
-        } else {
-            reply.setIsSuperseded(
-                    generation.getNumber() < record.getGeneration().getNumber());
+        } else if (generation.getNumber() < record.getGeneration().getNumber()) {
+            reply.setIsSuperseded(true).setGeneration(record.getGeneration());
         }
         replyWhenDurable(replica, WitnessMessage.newBuilder().setReply(reply.setHead(record.getHead())));
     }
