@@ -20,7 +20,9 @@ Storing each group's definition in the state files was rejected: the disks of bo
 A second tester (a model) found that after `accept-loss` one station's sweep listed another's rows, and that merges copied them. Reads and merges now
 compare the start of each row's payload with the station that its index stands for. That cost was not measured.
 
-**Limit.** If every node with such rows is down, the others cannot know. No fix is possible: every process and disk that can be reached is as in a cluster that never had the station, whose sweeps must be answered.
+**If every node with such rows is down (N3),** the others cannot know. This entry first called that unfixable, because every reachable disk is as in a cluster that never had the station.
+That overlooked the catalog, which does know that it was restored without a record. From 0.6.0 such a restore refuses earlier sweeps and recalls until `catalog accept-loss`, as a forced recovery already did. It costs the operator one command.
+`CatalogRecoveryTest.restoreOverDisksWithoutARecordRefusesEarlierSweeps…` replaces the expected failure in `GroupDefinitionTest`, which had no catalog.
 
 **Tests.** `GroupDefinitionTest`.
 

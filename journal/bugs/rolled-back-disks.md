@@ -37,6 +37,8 @@ No design closes that without enlarging the write quorum:
 3. Every disk and every process that can be reached then has the same state in both runs. B is a plain power loss, which must need no repair, so its sweeps must be answered. So A's are too.
 4. The runs differ only if a confirmation waits for a record on a further machine. That machine is then part of the write quorum: storing stops with it, and the same argument holds with its disk included.
 
+This was examined again for 0.6.0 (N1). Refusing after every unclean stop of W disks would cover run A, but it refuses run B too, so each power loss would need `accept-loss`.
+
 Waiting for every coordinator at a start would cover one that is only cut off, but one dead coordinator would then stop the sweeps of each restarted group.
 A start [asks them, with a timeout](coordinator-knows-lost-commit.md).
 

@@ -18,3 +18,5 @@ That adds 56 bytes to the state for each replica. Counting every replica behind 
 On real processes, the tester's case gets 503, also after the third node starts on an empty disk.
 
 **Cost.** With two rolled-back disks, which is outside A4, those two replicas refuse reads until the background repair has visited their restarted peers, at about 10 s for each, or until a stopped one returns. The state has 14 more bytes for each group.
+
+**The manual kept the caveat for two stopped nodes (N2)** after this fix. `refusesReadsIfAllButOneRolledBackNodeStopAsSoonAsItIsReady` tries the earliest such stop, with four and six replicas, and needed no further change. The caveat is removed.

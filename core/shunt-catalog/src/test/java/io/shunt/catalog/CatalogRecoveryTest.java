@@ -16,6 +16,7 @@ import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -676,6 +677,22 @@ class CatalogRecoveryTest {
         assertThat(pinTopology().getRetentionMillis()).isEqualTo(lostTopology.getRetentionMillis());
         assertThat(pinTopology().getGroupsList()).isEqualTo(lostTopology.getGroupsList());
         assertThat(pinTopology().getLineage().getAwaitsRestore()).isFalse();
+    }
+
+    /** The nodes with that station's scans may be down, and then no replica can notice that the catalog lacks it. */
+    @Test
+    void restoreOverDisksWithoutARecordRefusesEarlierSweepsBecauseAStationMayHaveFollowedTheBackup()
+            throws IOException {
+        loseCatalogAndRecords();
+        cluster.setDefaultGrant(pinTopology().getTokens(0));
+
+        call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
+
+        var topology = new Topology(pinTopology());
+        long nowMillis = VirtualScheduler.START_EPOCH_MILLIS + cluster.scheduler.nanoTime() / 1_000_000;
+        assertThatThrownBy(() -> topology.checkStationsKnown(Instant.EPOCH, nowMillis))
+                .hasMessageContaining("accept-loss");
+        assertThat(topology.getState().getIsRetentionUnconfirmed()).isTrue();
     }
 
     @Test

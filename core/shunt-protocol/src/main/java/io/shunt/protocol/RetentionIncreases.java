@@ -26,6 +26,15 @@ public final class RetentionIncreases {
                 .build();
     }
 
+    /** Makes the intake nodes keep the retention that they record. {@code topology} must have an epoch that no node has seen. */
+    public static void markUnconfirmed(ClusterState.Builder topology) {
+        if (FeatureGate.V0_6.isOpen(topology.build())) {
+            ClusterState previous =
+                    topology.clone().setEpoch(topology.getEpoch() - 1).build();
+            topology.setIsRetentionUnconfirmed(true).setRetentionIncrease(startIncrease(previous));
+        }
+    }
+
     /**
      * Returns the record with the final bound.
      *

@@ -40,6 +40,21 @@ final class GroupCopy {
         this.windowFromSecond = isJoining ? Math.max(0, startSecond - FIRST_WINDOW_SECONDS) : 0;
     }
 
+    /** Ends the copy of a source that has finished it before a restart. */
+    void restoreCompletion() {
+        if (store.state.getCopiedEpoch(group.getId()) == group.getEpoch()) {
+            copiedFromSecond = 0;
+        }
+    }
+
+    /**
+     * A superseding change can need every source. One that has finished its copy then stands for all, so that the loss of
+     * another's disk does not stall the change. See journal/bugs/superseded-change-has-no-spare-source.md.
+     */
+    private boolean hasNoSpareSource() {
+        return group.getChange().getSourcesCount() <= group.getChange().getSourceQuorum();
+    }
+
     void recordPin() {
         isPinned = true;
         store.freeSpace.startCheck();
@@ -86,6 +101,9 @@ final class GroupCopy {
         }
         sourceRowCount = merge.getPeerRowCount();
         mergedSourceIds.add(merge.peerId);
+        if (merge.hadPeerCopied() && hasNoSpareSource()) {
+            mergedSourceIds.addAll(group.getChange().getSourcesList());
+        }
         finishWindowIfMerged();
         return true;
     }
@@ -97,6 +115,9 @@ final class GroupCopy {
         }
         mergedSourceIds.clear();
         copiedFromSecond = windowFromSecond;
+        if (!isJoining && hasNoSpareSource() && change.getSourceQuorum() > 1) {
+            store.state.setCopiedEpoch(group.getId(), group.getEpoch());
+        }
         long retentionSeconds = store.window.getRetentionMillis() / 1_000;
         long copiedSeconds = startSecond - copiedFromSecond;
         long windowSeconds = Math.min(

@@ -444,6 +444,9 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     private void finishRecovery() {
         if (loss.hasLostRows()) {
             loss.raiseWatermarkIfExpired();
+            store.state.setCopiedEpoch(group.getId(), 0);
+        } else if (copy != null) {
+            copy.restoreCompletion();
         }
         if (loss.tryClearLoss()) {
             return;
@@ -580,6 +583,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                 .setStatus(createStatus())
                 .setRowCount(store.index.getRowCount(group.getId()))
                 .setReady(isTrusted)
+                .setHasCopied(isTrusted && copy != null && copy.isComplete() && !mayHaveLostRows())
                 .setSuspect((!isTrusted && (!hasEarlierIncarnation() || loss.hasLostRows())) || mayHaveLostRows());
     }
 

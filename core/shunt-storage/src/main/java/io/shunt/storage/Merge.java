@@ -103,6 +103,7 @@ final class Merge {
     private long peerIncarnation = -1;
     private boolean peerReady = true;
     private boolean peerSuspect;
+    private boolean peerCopied = true;
     private Watermark peerWatermark = Watermark.ZERO;
     private long peerRowCount;
     private Cancellable timer = () -> {};
@@ -149,6 +150,11 @@ final class Merge {
         return peerSuspect;
     }
 
+    /** Returns whether the peer had finished its own copy before this merge. */
+    boolean hadPeerCopied() {
+        return peerCopied;
+    }
+
     boolean hasEnded() {
         return ended;
     }
@@ -184,6 +190,7 @@ final class Merge {
         peerIncarnation = incarnation;
         peerReady &= reply.getReady();
         peerSuspect |= reply.getSuspect();
+        peerCopied &= reply.getHasCopied();
         peerWatermark = peerWatermark.unite(Watermark.decode(reply.getWatermarkSecond(), reply.getWatermarkHistory()));
         peerRowCount = reply.getRowCount();
         if (scope.purpose() == Purpose.COPY && !peerReady) {

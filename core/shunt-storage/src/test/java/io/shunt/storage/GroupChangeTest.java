@@ -19,6 +19,7 @@ import io.shunt.storage.TestCluster.Listing;
 import io.shunt.storage.TestCluster.Write;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.FreeSpace;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,8 @@ class GroupChangeTest {
     private static final int D = 3;
     private static final int E = 4;
     private static final int F = 5;
+    private static final int G = 6;
+    private static final int H = 7;
 
     private final Set<RowKey> keys = new HashSet<>();
     private TestCluster cluster = startCluster(4, 3);
@@ -241,6 +244,56 @@ class GroupChangeTest {
 
         assertThat(cluster.getGroup().hasChange()).isFalse();
         assertThat(List.of(E, F)).allMatch(index -> cluster.readKeys(index).equals(keys));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void supersedingChangeSurvivesTheLossOfASourcesDisk(boolean restartsOtherSource) {
+        Cancellable hold = supersedeReplacementOfTwoMembers();
+        cluster.announceTopology();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.restart(A, new MemoryDisk());
+        if (restartsOtherSource) {
+            cluster.restart(B, cluster.get(B).disk);
+        }
+        hold.cancel();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getGroup().hasChange()).isFalse();
+        assertThat(List.of(A, B, G, H))
+                .allMatch(index -> cluster.readKeys(index).equals(keys));
+    }
+
+    /** Known issue: the nodes that have the rows are no sources. See journal/bugs/superseded-change-has-no-spare-source.md. */
+    @Test
+    void supersedingChangeSurvivesTheLossOfASourcesDiskBeforeTheSourcesHaveMerged() {
+        supersedeReplacementOfTwoMembers().cancel();
+
+        cluster.restart(A, new MemoryDisk());
+        List.of(C, D, E, F).forEach(index -> cluster.start(index, cluster.get(index).disk));
+        cluster.announceTopology();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.readStatus(A)).isEqualTo(UNAVAILABLE);
+        KnownIssue.expectFailure(
+                "change is pending",
+                () -> assertThat(cluster.getGroup().hasChange())
+                        .as("change is pending")
+                        .isFalse());
+    }
+
+    /** Commits the change to A, B, G and H, of which no node has learned. Returns the hold of the joining members' copies. */
+    private Cancellable supersedeReplacementOfTwoMembers() {
+        List.of(G, H).forEach(cluster::addSpareNode);
+        storeWithout(B);
+        List.of(C, D).forEach(index -> cluster.get(index).node.crash());
+        Cancellable hold = holdRowPagesTo(E, F, G, H);
+        announceChange(3, A, B, E, F);
+        storeWithout(B);
+        List.of(E, F).forEach(index -> cluster.get(index).node.crash());
+        cluster.startChange(3, A, B, G, H);
+        return hold;
     }
 
     /** NO_LATE_MERGE. A sweep from before the completion may have read a member that had not copied yet. */

@@ -10,7 +10,6 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
-import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -90,21 +89,6 @@ class GroupDefinitionTest {
         }
 
         assertThat(List.of(0, 1, 2, 3)).allMatch(index -> cluster.readStatus(index) == COMPLETE);
-    }
-
-    /** Known issue: no running process knows of the added station. See journal/bugs/restore-hides-added-stations.md. */
-    @Test
-    void refusesReadsWhileEveryNodeWithMisplacedRowsIsDown() {
-        cluster.addStation(4, 0);
-        cluster.waitUntilAllReady();
-        cluster.store(List.of(cluster.createScan(4, cluster.getTime())));
-        List.of(0, 4).forEach(index -> cluster.get(index).node.crash());
-
-        cluster.restartWithTopology(cluster.topology.getState().toBuilder().removeGroups(1), 1, 2, 3);
-        cluster.runFor(Duration.ofSeconds(5));
-        var status = cluster.readStatus(1);
-
-        KnownIssue.expectFailure("COMPLETE", () -> assertThat(status).isEqualTo(UNAVAILABLE));
     }
 
     @Test

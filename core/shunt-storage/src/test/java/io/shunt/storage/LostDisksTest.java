@@ -325,6 +325,27 @@ class LostDisksTest {
         assertThat(cluster.readStatus(0)).isEqualTo(UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 3", "6, 4"})
+    void refusesReadsIfAllButOneRolledBackNodeStopAsSoonAsItIsReady(int replicaCount, int writeQuorum) {
+        for (int seed = 0; seed < 12; seed++) {
+            cluster = new TestCluster(seed, replicaCount, writeQuorum);
+            cluster.waitUntilAllReady();
+            Cancellable isolation = loseLastCommitWithoutCoordinator(writeQuorum);
+            IntStream.range(0, writeQuorum).forEach(index -> cluster.start(index, snapshots.get(index)));
+            int runningIndex = seed % writeQuorum;
+            cluster.waitUntil(cluster.get(runningIndex)::isReady);
+            IntStream.range(0, writeQuorum)
+                    .filter(index -> index != runningIndex)
+                    .forEach(index -> cluster.get(index).node.crash());
+
+            isolation.cancel();
+            cluster.runFor(Duration.ofSeconds(5));
+
+            assertThat(cluster.readStatus(runningIndex)).as("seed=%d", seed).isEqualTo(UNAVAILABLE);
+        }
+    }
+
     @Test
     void remembersTheLogPositionsOfStoppedPeersAcrossRestarts() throws IOException {
         Cancellable isolation = loseLastCommitWithoutCoordinator(3);

@@ -575,19 +575,27 @@ final class TestCluster {
         return new HashSet<>(readKeys(index, createRetainedRange()));
     }
 
-    /** Reads as a recall without a window does. The rows must fit into one page. */
+    /** Reads as a recall without a window does. */
     Listing readUnexpiredRows(int index) {
         var listing = new Listing();
-        ScanSlice slice = ScanSlice.newBuilder()
-                .setRange(createRange(0, Instant.MIN, Instant.MAX))
-                .setSkipsExpiredRows(true)
-                .build();
-        get(index).replica.readPage(slice, null, page -> {
-            page.getRowsList().forEach(row -> listing.keys.add(new RowKey(row.getKeyHigh(), row.getKeyLow())));
-            listing.status = page.getStatus();
-        });
+        readUnexpiredPage(get(index), createRange(0, Instant.MIN, Instant.MAX), listing);
         waitUntil(() -> listing.status != ScanPage.Status.PARTIAL);
         return listing;
+    }
+
+    private void readUnexpiredPage(Intake intake, ScanRange range, Listing listing) {
+        ScanSlice slice =
+                ScanSlice.newBuilder().setRange(range).setSkipsExpiredRows(true).build();
+        intake.replica.readPage(slice, null, page -> {
+            page.getRowsList().forEach(row -> listing.keys.add(new RowKey(row.getKeyHigh(), row.getKeyLow())));
+            listing.status = page.getStatus();
+            if (page.getStatus() == ScanPage.Status.PARTIAL) {
+                readUnexpiredPage(
+                        intake,
+                        range.toBuilder().setCursor(page.getNextCursor()).build(),
+                        listing);
+            }
+        });
     }
 
     void runFor(Duration duration) {

@@ -227,7 +227,12 @@ public final class NodeAssembly implements Component {
         Disk disk = resources.openDisk();
         var pinner = add(new IntakePinner(context, getSubscription().getExchange(), this::onTopology));
         var replica = add(new ScanReplica(
-                context, pinner, disk, resources.createExecutor("scan-write"), resources.createExecutor("scan-read")));
+                context,
+                pinner,
+                disk,
+                resources.createExecutor("scan-write"),
+                resources.createExecutor("scan-read"),
+                resources.createExecutor("scan-scrub")));
         // A coordinator's runs must stay known if it shares its machine with the only catalog replica.
         add(new ProgressWitness(context.loop(), new MemoryDisk(), resources.createExecutor("run-witness")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));

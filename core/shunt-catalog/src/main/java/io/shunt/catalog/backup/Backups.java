@@ -13,6 +13,7 @@ import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.CanonicalEncoding;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -306,11 +307,15 @@ public final class Backups {
             restoreStations(topology, backup);
         }
         Lineages.continueLineage(topology, backup, floor);
-        // The cluster file may only be out of date, and an omitted station may still have scans. Without any record,
-        // every disk is new.
-        boolean hasLostDisks =
-                lineage.getHighestEpoch() == 0 && !lineage.getAwaitsRestore() && backup.getStartedGroupIdsCount() > 0;
-        if (hasLostDisks || retiresStations(current, backup)) {
+        if (lineage.getAwaitsRestore()) {
+            RetentionIncreases.markUnconfirmed(topology);
+        }
+        // Without any record, either every disk is new, or one may have the scans of a station that followed the
+        // backup.
+        boolean mayLackScans =
+                lineage.getAwaitsRestore() || (lineage.getHighestEpoch() == 0 && backup.getStartedGroupIdsCount() > 0);
+        // The cluster file may only be out of date, and an omitted station may still have scans.
+        if (mayLackScans || retiresStations(current, backup)) {
             topology.getLineageBuilder().setStationsLostAtMillis(wallTimeMillis);
         }
         ClusterState next = TopologyChanges.apply(

@@ -4,7 +4,6 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.placement.PlannedChanges;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
@@ -165,11 +164,9 @@ final class RecoveredState {
         if (summary.getTopology().getLineage().getAwaitsRestore()) {
             topology.setRetentionMillis(clusterFile.getRetentionMillis());
         }
-        if (!survey.hasMajorityOfRecords() && FeatureGate.V0_6.isOpen(topology.build())) {
-            // The intake nodes that are down may know of an increase.
-            ClusterState previous =
-                    topology.clone().setEpoch(topology.getEpoch() - 1).build();
-            topology.setIsRetentionUnconfirmed(true).setRetentionIncrease(RetentionIncreases.startIncrease(previous));
+        if (!survey.hasMajorityOfRecords() || summary.getTopology().getLineage().getAwaitsRestore()) {
+            // The intake nodes may know of an increase that no record has.
+            RetentionIncreases.markUnconfirmed(topology);
         }
     }
 }

@@ -36,6 +36,7 @@ public final class DurableState {
     private final Map<Integer, RollbackQuorum> rollbacksByGroupId = new TreeMap<>();
     private final Set<Integer> groupIdsWithLostRows = new HashSet<>();
     private final Map<Integer, Long> epochByGroupId = new TreeMap<>();
+    private final Map<Integer, Long> copiedEpochByGroupId = new TreeMap<>();
     private final Map<Integer, Long> acceptedLossNanosByGroupId = new TreeMap<>();
     /** The end of the log at the earliest start that has not been compared with the witnesses' reports, or -1. */
     private long uncheckedStartPosition = -1;
@@ -79,6 +80,7 @@ public final class DurableState {
                 getHistory(group.getGroupId()).merge(group);
                 getRollbacks(group.getGroupId()).merge(group);
                 epochByGroupId.merge(group.getGroupId(), group.getEpoch(), Math::max);
+                copiedEpochByGroupId.merge(group.getGroupId(), group.getCopiedEpoch(), Math::min);
                 raiseAcceptedLoss(group.getGroupId(), group.getAcceptedLossNanos());
                 if (group.getLostRows()) {
                     setLostRows(group.getGroupId(), true);
@@ -193,6 +195,18 @@ public final class DurableState {
         }
     }
 
+    /** Returns the epoch in which this source has finished its copy, or 0. */
+    public long getCopiedEpoch(int groupId) {
+        return copiedEpochByGroupId.getOrDefault(groupId, 0L);
+    }
+
+    public void setCopiedEpoch(int groupId, long epoch) {
+        if (epoch != getCopiedEpoch(groupId)) {
+            copiedEpochByGroupId.put(groupId, epoch);
+            markDirty();
+        }
+    }
+
     /** Returns the position of {@link #setUncheckedStart}, which lasts across restarts, or -1. */
     long getUncheckedStartPosition() {
         return uncheckedStartPosition;
@@ -230,6 +244,7 @@ public final class DurableState {
                 .setLostRows(hasLostRows(groupId))
                 .setRollback(getRollbacks(groupId).createState())
                 .setAcceptedLossNanos(getAcceptedLossNanos(groupId))
+                .setCopiedEpoch(getCopiedEpoch(groupId))
                 .setEpoch(getEpoch(groupId))));
         builder.setWatermarkSecond(watermark.getSecond())
                 .setWatermarkHistory(watermark.getHistory())

@@ -205,7 +205,7 @@ public final class ScanStore implements SegmentWriter.Owner {
         window.update(topology);
         if (topology.getState().getIsRetentionUnconfirmed()) {
             window.extendRetention(state.getRetentionMillis());
-        } else if (isOpen()) {
+        } else if (isOpen() && !topology.getState().getLineage().getAwaitsRestore()) {
             state.setRetentionMillis(window.getRetentionMillis());
         }
     }
