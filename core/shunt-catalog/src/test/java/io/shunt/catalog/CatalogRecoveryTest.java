@@ -689,8 +689,8 @@ class CatalogRecoveryTest {
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
 
         var topology = new Topology(pinTopology());
-        long nowMillis = VirtualScheduler.START_EPOCH_MILLIS + cluster.scheduler.nanoTime() / 1_000_000;
-        assertThatThrownBy(() -> topology.checkStationsKnown(Instant.EPOCH, nowMillis))
+        long lostAtMillis = topology.getState().getLineage().getStationsLostAtMillis();
+        assertThatThrownBy(() -> topology.checkStationsKnown(Instant.EPOCH, lostAtMillis))
                 .hasMessageContaining("accept-loss");
         assertThat(topology.getState().getIsRetentionUnconfirmed()).isTrue();
     }
