@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScorerFailureTest {
     private static final long STALL_NANOS = SECONDS.toNanos(10);
@@ -122,6 +123,35 @@ class ScorerFailureTest {
         assertScorerFailed(cluster.await(cluster.screen(SCANS, 150)));
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         assertExactResult(cluster.await(cluster.screen(SCANS, 1_000)), SCANS, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 300, 900})
+    void blamesNoSoundRowWhileTheWorkersPause(int pauseMillis) {
+        cluster.beforeScoring = (scan, processor) -> processor.burn(isPoison(scan) ? MILLISECONDS.toNanos(200) : 0);
+        long requestId = cluster.screen(SCANS, 500);
+        cluster.scheduler.runFor(Duration.ofMillis(150));
+
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().pause());
+        cluster.scheduler.runFor(Duration.ofMillis(pauseMillis));
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().resume());
+
+        assertThat(cluster.await(requestId).getFailure().getCode()).isNotEqualTo("SCORER_FAILED");
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertExactResult(cluster.await(cluster.screen(SCANS, 500)), SCANS, 1);
+    }
+
+    @Test
+    void blamesNoSoundRowThatWaitsForACore() {
+        cluster.beforeScoring = (scan, processor) -> processor.burn(isPoison(scan) ? MILLISECONDS.toNanos(300) : 0);
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.1));
+
+        assertThat(cluster.await(cluster.screen(SCANS, 2_000)).getFailure().getCode())
+                .isEqualTo("DEADLINE_EXCEEDED");
+
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertExactResult(cluster.await(cluster.screen(SCANS, 2_000)), SCANS, 1);
     }
 
     @Test

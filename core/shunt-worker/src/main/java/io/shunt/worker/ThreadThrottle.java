@@ -1,6 +1,8 @@
 package io.shunt.worker;
 
+import io.shunt.protocol.runtime.OwnTime;
 import io.shunt.protocol.runtime.Processor;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +26,23 @@ public final class ThreadThrottle {
     /** One use of a pooled thread. It can be throttled only between {@link #open} and {@link #close}. */
     public final class Lease implements Processor.IsolatedThread {
         private @Nullable SuspendableThread thread;
+
+        private @Nullable OwnTime ownTime;
+
+        @Override
+        public long sampleOwnNanos() {
+            Thread sampled;
+            synchronized (ThreadThrottle.this) {
+                sampled = thread;
+            }
+            ownTime = ownTime == null ? new OwnTime() : ownTime;
+            return sampled == null
+                    ? 0
+                    : ownTime.addSample(
+                            System.nanoTime(),
+                            ManagementFactory.getThreadMXBean().getThreadCpuTime(sampled.threadId()),
+                            sampled.getState() != Thread.State.RUNNABLE);
+        }
 
         public void open(SuspendableThread currentThread) {
             synchronized (ThreadThrottle.this) {

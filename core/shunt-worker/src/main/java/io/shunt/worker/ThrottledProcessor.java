@@ -50,9 +50,17 @@ public final class ThrottledProcessor extends ForwardingProcessor {
         }
         var work = new ChargedWork(steps, onFinished);
         IsolatedThread thread = super.runIsolated(work, work::chargeCpu);
-        return throttled -> {
-            work.isExempt |= throttled;
-            thread.setThrottled(throttled);
+        return new IsolatedThread() {
+            @Override
+            public void setThrottled(boolean throttled) {
+                work.isExempt |= throttled;
+                thread.setThrottled(throttled);
+            }
+
+            @Override
+            public long sampleOwnNanos() {
+                return thread.sampleOwnNanos();
+            }
         };
     }
 

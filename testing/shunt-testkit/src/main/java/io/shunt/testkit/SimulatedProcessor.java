@@ -3,6 +3,7 @@ package io.shunt.testkit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.protocol.runtime.OwnTime;
 import io.shunt.protocol.runtime.Processor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,8 @@ public abstract class SimulatedProcessor implements Processor {
         private long spinEndNanos;
         private boolean throttled;
         private boolean finished;
+        private final OwnTime ownTime = new OwnTime();
+        private long stepCpuNanos;
 
         SimulatedThread(Steps steps, Runnable onFinished) {
             this.steps = steps;
@@ -93,6 +96,14 @@ public abstract class SimulatedProcessor implements Processor {
         @Override
         public void setThrottled(boolean isThrottled) {
             throttled = isThrottled;
+        }
+
+        /** A step's CPU time is counted at its start, so it passes like a sleep. */
+        @Override
+        public long sampleOwnNanos() {
+            boolean isSpinning = scheduler.nanoTime() < spinEndNanos;
+            long ownNanos = ownTime.addSample(scheduler.nanoTime(), cpuNanos, !isSpinning);
+            return isSpinning ? ownNanos : Math.min(ownNanos, stepCpuNanos + sleepNanos);
         }
 
         @Override
@@ -125,6 +136,7 @@ public abstract class SimulatedProcessor implements Processor {
                 finished = !steps.runStep(nowNanos);
             }
             currentThread = null;
+            stepCpuNanos = cpuNanos - startCpuNanos;
             chargeInParts(
                     cpuNanos - startCpuNanos,
                     partNanos -> scheduler.schedule(loop.recordOtherThreadCpu(partNanos) + sleepNanos, this));

@@ -14,6 +14,11 @@ public interface Processor extends ThreadOperations {
     interface IsolatedThread {
         /** A throttled thread gets almost no CPU time. This has no effect once the steps have ended. */
         void setThrottled(boolean throttled);
+
+        /** Returns the {@link OwnTime} of the running step, which grows only while this is called at its interval. */
+        default long sampleOwnNanos() {
+            return 0;
+        }
     }
 
     /** Returns how many slices can run at once. */

@@ -7,6 +7,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows on which scorers have lately failed, so that later queries get that failure without running them again. */
@@ -15,12 +16,9 @@ final class Quarantine {
 
     private static final int MAX_ENTRY_COUNT = 16_384;
 
-    /** An overdue row gets another attempt from a query that can wait this many times longer. */
-    private static final int RETRY_TIMEOUT_MULTIPLE = 2;
-
     private record Key(long scorerDigest, RowKey rowKey) {}
 
-    private record Entry(ScoreFailure failure, long timeoutNanos, long expiryNanos) {}
+    private record Entry(ScoreFailure failure, LongPredicate failsWithin, long expiryNanos) {}
 
     private final EventLoop loop;
 
@@ -31,11 +29,11 @@ final class Quarantine {
         this.loop = loop;
     }
 
-    /** {@code timeoutNanos} is how long the row's query could wait. */
-    void addRow(UnscoredRow row, ScoreFailure failure, long timeoutNanos) {
+    /** {@code failsWithin} tells whether the evidence holds for a query with a given timeout. Any other gets an attempt. */
+    void addRow(UnscoredRow row, ScoreFailure failure, LongPredicate failsWithin) {
         entries.putLast(
                 new Key(row.stage().scorerDigest(), row.key()),
-                new Entry(failure, timeoutNanos, loop.nanoTime() + DURATION_NANOS));
+                new Entry(failure, failsWithin, loop.nanoTime() + DURATION_NANOS));
         if (entries.size() > MAX_ENTRY_COUNT) {
             entries.pollFirstEntry();
         }
@@ -44,12 +42,7 @@ final class Quarantine {
     @Nullable
     ScoreFailure findFailure(long scorerDigest, RowKey rowKey, long timeoutNanos) {
         Entry entry = countRows() == 0 ? null : entries.get(new Key(scorerDigest, rowKey));
-        if (entry == null) {
-            return null;
-        }
-        boolean mayFinish = entry.failure().getCause() == ScoreFailure.Cause.OVERDUE
-                && timeoutNanos > RETRY_TIMEOUT_MULTIPLE * entry.timeoutNanos();
-        return mayFinish ? null : entry.failure();
+        return entry != null && entry.failsWithin().test(timeoutNanos) ? entry.failure() : null;
     }
 
     int countRows() {

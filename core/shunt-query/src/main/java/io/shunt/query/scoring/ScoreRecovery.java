@@ -3,6 +3,7 @@ package io.shunt.query.scoring;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failure counts against the row only if the worker finished a control row afterwards. Otherwise it counts against
  * the worker, and a worker's silence counts against neither. An overdue row keeps running until just before its deadline,
- * so a row that is only slow never fails a query that it could have served.
+ * so a row that is only slow never fails a query that it could have served. It fails then only on {@link OverdueEvidence}.
  *
  * <p>A row that may have ended or stalled a scorer process is tried only in isolated processes. Only the event loop calls it.
  */
@@ -96,7 +97,7 @@ public final class ScoreRecovery implements Component {
         context.metrics().registerGauge("quarantined_rows", quarantine::countRows);
     }
 
-    /** Returns the failure with which a query that has {@code timeoutNanos} left reports the row, without an attempt. */
+    /** Returns the failure with which a query of {@code timeoutNanos} reports the row, without an attempt. */
     public @Nullable ScoreFailure findQuarantinedFailure(long scorerDigest, RowKey rowKey, long timeoutNanos) {
         return quarantine.findFailure(scorerDigest, rowKey, timeoutNanos);
     }
@@ -141,7 +142,8 @@ public final class ScoreRecovery implements Component {
         private final UnscoredRow row;
         private final ScorerSet scorers;
         private final long deadlineNanos;
-        private final long timeoutNanos;
+        private final long expiryNanos;
+        private final OverdueEvidence evidence = new OverdueEvidence();
         private final Listener listener;
 
         /** Every worker that was asked, with null until it replies. */
@@ -161,20 +163,19 @@ public final class ScoreRecovery implements Component {
             this.row = row;
             this.scorers = new ScorerSet(row.stage().scorerIndexes());
             this.deadlineNanos = deadlineNanos;
-            this.timeoutNanos = deadlineNanos - loop.nanoTime();
+            this.expiryNanos = deadlineNanos
+                    - Math.max(config.maxBatchNanos, config.getStepNanos(deadlineNanos - loop.nanoTime()));
             this.listener = listener;
         }
 
         void start() {
-            expiryTimer = loop.schedule(
-                    deadlineNanos - Math.max(config.maxBatchNanos, config.getStepNanos(timeoutNanos)) - loop.nanoTime(),
-                    () -> {
-                        isOutOfTime = true;
-                        expiryTimer = loop.schedule(deadlineNanos - loop.nanoTime(), this::cancel);
-                        if (countRowFailures() >= MIN_FAILURE_COUNT) {
-                            failRow();
-                        }
-                    });
+            expiryTimer = loop.schedule(expiryNanos - loop.nanoTime(), () -> {
+                isOutOfTime = true;
+                expiryTimer = loop.schedule(deadlineNanos - loop.nanoTime(), this::cancel);
+                if (isRowAtFault()) {
+                    failRow();
+                }
+            });
             boolean isOverdue = hasFailure(ScoreFailure.Cause.OVERDUE) || (failureByWorkerId.isEmpty() && !isIsolated);
             if (isOverdue) {
                 replyTimeoutNanos += OVERDUE_REPORT_CALL_COUNT * (long) predictCallNanos(model.getJoinPool());
@@ -197,11 +198,22 @@ public final class ScoreRecovery implements Component {
 
         void startIsolation() {
             isIsolated = true;
+            evidence.startIsolation();
             replyTimeoutNanos = Math.max(replyTimeoutNanos, ISOLATED_REPLY_TIMEOUT_NANOS);
         }
 
         void onReply(String workerId, ScoreReply reply) {
-            if (!reply.hasFailure()) {
+            if (reply.hasOwnNanos()) {
+                evidence.recordOwnTime(workerId, reply.getOwnNanos());
+                if (isOutOfTime && isRowAtFault()) {
+                    failRow();
+                }
+            } else if (!reply.hasFailure()) {
+                // The other calls would keep their cores until the deadline.
+                failureByWorkerId.remove(workerId);
+                if (!isIsolated) {
+                    cancelRequests();
+                }
                 cancel();
                 setSuspected(scorers, false);
                 overdueRows.removeRow(row.stage().scorerDigest(), row.key());
@@ -211,7 +223,7 @@ public final class ScoreRecovery implements Component {
                                 .toArray(),
                         loop.nanoTime());
             } else if (recordFailure(workerId, reply.getFailure())) {
-                if (isOutOfTime && countRowFailures() >= MIN_FAILURE_COUNT) {
+                if (isOutOfTime && isRowAtFault()) {
                     failRow();
                 } else if (hasCause(reply.getFailure(), ScoreFailure.Cause.SUSPECTED)) {
                     sendRequest(workerId);
@@ -356,7 +368,9 @@ public final class ScoreRecovery implements Component {
                     .addAllScorerIndexes(row.stage().scorerIndexes())
                     .setPayload(row.payload())
                     .setQueryHash(row.queryHash())
-                    .setIsIsolated(isIsolated);
+                    .setIsIsolated(isIsolated)
+                    .setReportAfterNanos(Math.max(0, expiryNanos - (deadlineNanos - expiryNanos) / 4 - loop.nanoTime()))
+                    .setMinOwnNanos(evidence.getRequiredNanos(row.queryTimeoutNanos()));
             sendMessage(workerId, ExecutionMessage.newBuilder().setScoreRequest(request));
         }
 
@@ -376,10 +390,32 @@ public final class ScoreRecovery implements Component {
                             .findFirst())
                     .orElseThrow();
             if (countRowFailures() >= MIN_FAILURE_COUNT) {
-                quarantine.addRow(row, failure, timeoutNanos);
+                boolean holdsForAnyTimeout = !hasCause(failure, ScoreFailure.Cause.OVERDUE);
+                quarantine.addRow(row, failure, holdsForAnyTimeout ? _ -> true : evidence::isConclusive);
             }
             failedRowCounter.increment();
             listener.onFailure(failure, loop.nanoTime());
+        }
+
+        /** Returns whether enough workers have shown that the row fails, or is too slow for its query. */
+        private boolean isRowAtFault() {
+            long timeoutNanos = row.queryTimeoutNanos();
+            long finalCount = streamFailures()
+                    .filter(failure -> countsAgainstRow(failure) && isFinal(failure))
+                    .count();
+            long confirmedCount = 0;
+            for (Map.Entry<String, @Nullable ScoreFailure> entry : failureByWorkerId.entrySet()) {
+                String workerId = entry.getKey();
+                if (hasCause(entry.getValue(), ScoreFailure.Cause.OVERDUE)) {
+                    if (!FeatureGate.V0_6.isOpen(context.network().getPeer(workerId))) {
+                        // That release reports no own time.
+                        evidence.recordOwnTime(workerId, timeoutNanos);
+                    }
+                    confirmedCount += evidence.isConfirmedBy(workerId, timeoutNanos) ? 1 : 0;
+                }
+            }
+            return finalCount + confirmedCount >= MIN_FAILURE_COUNT
+                    && (finalCount > 0 || evidence.isConclusive(timeoutNanos));
         }
 
         private boolean hasFailedOnEveryWorker() {
@@ -404,13 +440,17 @@ public final class ScoreRecovery implements Component {
         @Override
         public void cancel() {
             if (recoveryById.remove(id) != null && isIsolated) {
-                failureByWorkerId
-                        .keySet()
-                        .forEach(workerId -> sendMessage(
-                                workerId, ExecutionMessage.newBuilder().setCancelTaskId(id)));
+                cancelRequests();
             }
             replyTimer.cancel();
             expiryTimer.cancel();
+        }
+
+        private void cancelRequests() {
+            failureByWorkerId
+                    .keySet()
+                    .forEach(workerId ->
+                            sendMessage(workerId, ExecutionMessage.newBuilder().setCancelTaskId(id)));
         }
     }
 

@@ -29,8 +29,10 @@ public interface BatchRunner {
     enum CallState {
         /** It computes or waits for a core, or has not been sampled yet. */
         RUNNABLE,
-        /** It sleeps, or waits for a lock or for input. */
+        /** It sleeps, or waits for input or for a lock that no call is known to hold. */
         WAITING,
+        /** It waits for a Java lock that another call holds. */
+        BLOCKED,
         /** Another call waits for a Java lock that it holds. */
         HOLDS_AWAITED_LOCK
     }

@@ -53,6 +53,11 @@ final class CombinedScores {
             }
 
             @Override
+            public void onCallEnded(long ownNanos) {
+                listener.onCallEnded(ownNanos);
+            }
+
+            @Override
             public void flush() {
                 listener.flush();
             }

@@ -64,6 +64,12 @@ final class IsolatedExecutor {
         return queue.size();
     }
 
+    long sampleOwnNanos(ByteString payload) {
+        return call != null && call.isReported && !call.isKilled && call.job.payloads.contains(payload)
+                ? call.batch.sampleOwnNanos()
+                : 0;
+    }
+
     private void dispatchCall(boolean followsSuccess) {
         while (!queue.isEmpty() && queue.first().deadlineNanos <= loop.nanoTime()) {
             queue.removeFirst();
@@ -120,7 +126,7 @@ final class IsolatedExecutor {
                     isReported = true;
                     job.listener.onFailure(0, ScoreException.OVERDUE_FAILURE);
                 }
-                isKilled = job.cancelled || nowNanos >= job.deadlineNanos || hasUsedTimeSlice(nowNanos);
+                isKilled = job.cancelled || nowNanos >= job.deadlineNanos || yieldToQueuedRows(nowNanos);
             } else if (isFirstOfProcess && nowNanos - startNanos < FIRST_CONTROL_TIMEOUT_NANOS) {
                 for (ScoreJob queued = queue.pollFirst(); queued != null; queued = queue.pollFirst()) {
                     queued.listener.onFailure(
@@ -136,10 +142,21 @@ final class IsolatedExecutor {
             }
         }
 
-        /** The rows divide the time of the most urgent one equally. */
-        private boolean hasUsedTimeSlice(long nowNanos) {
-            return !queue.isEmpty()
-                    && nowNanos - startNanos >= (queue.first().deadlineNanos - nowNanos) / (queue.size() + 1);
+        /**
+         * Returns whether the call must end. The rows divide the time of the most urgent one equally. A call that is no evidence yet
+         * yields only to a more urgent row, and then runs again.
+         */
+        private boolean yieldToQueuedRows(long nowNanos) {
+            long ownNanos = batch.sampleOwnNanos();
+            if (queue.isEmpty()
+                    || nowNanos - startNanos < (queue.first().deadlineNanos - nowNanos) / (queue.size() + 1)) {
+                return false;
+            }
+            if (ownNanos >= job.minOwnNanos) {
+                job.listener.onCallEnded(ownNanos);
+                return true;
+            }
+            return queue.first().deadlineNanos - nowNanos < (job.deadlineNanos - nowNanos) / 2 && queue.add(job);
         }
 
         void finish(BatchResult result) {

@@ -3,6 +3,7 @@ package io.shunt.worker.scoring;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.OwnTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class OverdueCall {
     private final BatchRunner.RunningBatch batch;
     private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
     private Cancellable expiryTimer = () -> {};
+    private Cancellable sampleTimer = () -> {};
     private long deadlineNanos;
     private boolean isAbandoned;
     private boolean isExempt;
@@ -39,6 +41,17 @@ final class OverdueCall {
         overdueSinceNanos = loop.nanoTime();
     }
 
+    long sampleOwnNanos() {
+        return batch.sampleOwnNanos();
+    }
+
+    /** An abandoned call is not sampled, and keeps its own time for the next query. */
+    private void repeatSamples() {
+        var _ = batch.sampleOwnNanos();
+        sampleTimer.cancel();
+        sampleTimer = loop.schedule(OwnTime.INTERVAL_NANOS, this::repeatSamples);
+    }
+
     void addWaitingRow(ScoreJob.Row row) {
         long nowNanos = loop.nanoTime();
         waitingRows.removeIf(other -> other.job().deadlineNanos <= nowNanos);
@@ -47,13 +60,26 @@ final class OverdueCall {
             deadlineNanos = row.job().deadlineNanos;
             isAbandoned = false;
             batch.setThrottled(false);
+            repeatSamples();
             expiryTimer.cancel();
-            expiryTimer = loop.schedule(deadlineNanos - nowNanos, () -> {
-                waitingRows.clear();
-                isAbandoned = true;
-                batch.setThrottled(!isExempt);
-            });
+            expiryTimer = loop.schedule(deadlineNanos - nowNanos, this::stopWaiting);
         }
+    }
+
+    /** Throttles the call before its deadline, unless another query still waits for it. */
+    void releaseIfCancelled() {
+        if (waitingRows.stream().allMatch(row -> row.job().cancelled)) {
+            expiryTimer.cancel();
+            deadlineNanos = 0;
+            stopWaiting();
+        }
+    }
+
+    private void stopWaiting() {
+        sampleTimer.cancel();
+        waitingRows.clear();
+        isAbandoned = true;
+        batch.setThrottled(!isExempt);
     }
 
     /** An exempt call is not throttled, because other calls may be waiting for a lock that it holds. */
@@ -78,6 +104,7 @@ final class OverdueCall {
 
     void close() {
         isolatedJob.cancel();
+        sampleTimer.cancel();
         expiryTimer.cancel();
         waitingRows.clear();
     }

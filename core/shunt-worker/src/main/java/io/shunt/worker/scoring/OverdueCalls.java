@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The overdue calls of one {@link ScorerQueue} that each have one row, and the rows that wait for them. */
@@ -36,6 +37,15 @@ final class OverdueCalls {
     @Nullable
     OverdueCall findCall(ScoreJob.Row row) {
         return callByPayload.isEmpty() ? null : callByPayload.get(row.getPayload());
+    }
+
+    long sampleOwnNanos(ByteString payload) {
+        OverdueCall call = callByPayload.get(payload);
+        return call == null ? 0 : call.sampleOwnNanos();
+    }
+
+    void releaseCall(ByteString payload) {
+        Optional.ofNullable(callByPayload.get(payload)).ifPresent(OverdueCall::releaseIfCancelled);
     }
 
     OverdueCall addCall(ScoreJob.Row row, long startNanos, BatchRunner.RunningBatch batch) {
@@ -135,12 +145,16 @@ final class OverdueCalls {
     private void duplicateIfBlocked(OverdueCall call, long deadlineNanos) {
         if (!queue.hasSandbox()
                 || queue.countIsolatedJobs() >= MAX_ISOLATED_DUPLICATE_COUNT
-                || callByPayload.values().stream()
-                        .noneMatch(other -> call.overdueSinceNanos - other.overdueSinceNanos >= BLOCKING_CALL_NANOS)) {
+                || callByPayload.size() == 1) {
             return;
         }
         long nowNanos = queue.loop.nanoTime();
-        if (call.getState() != BatchRunner.CallState.WAITING && nowNanos - call.overdueSinceNanos < SPIN_LOCK_NANOS) {
+        boolean followsBlockingCall = callByPayload.values().stream()
+                .anyMatch(other -> call.overdueSinceNanos - other.overdueSinceNanos >= BLOCKING_CALL_NANOS);
+        boolean mayBeBlocked = followsBlockingCall
+                && (call.getState() == BatchRunner.CallState.WAITING
+                        || nowNanos - call.overdueSinceNanos >= SPIN_LOCK_NANOS);
+        if (call.getState() != BatchRunner.CallState.BLOCKED && !mayBeBlocked) {
             if (nowNanos + STATE_POLL_NANOS < deadlineNanos) {
                 call.isolatedJob = queue.loop.schedule(STATE_POLL_NANOS, () -> duplicateIfBlocked(call, deadlineNanos));
             }

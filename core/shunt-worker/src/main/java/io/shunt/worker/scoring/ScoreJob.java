@@ -26,6 +26,9 @@ final class ScoreJob {
     final long deadlineNanos;
     final ScoreListener listener;
     final BitSet unstartedRows = new BitSet();
+    /** An isolated call is evidence against its row only after this own time. */
+    long minOwnNanos;
+
     boolean cancelled;
     boolean needsFlush;
 
@@ -48,6 +51,11 @@ final class ScoreJob {
         this.listener = listener;
         this.sequence = sequence;
         unstartedRows.set(0, payloads.size());
+    }
+
+    ScoreJob setMinOwnNanos(long nanos) {
+        minOwnNanos = nanos;
+        return this;
     }
 
     Row takeRow() {

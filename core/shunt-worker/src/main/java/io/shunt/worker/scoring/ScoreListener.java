@@ -13,6 +13,9 @@ public interface ScoreListener {
 
     void onFailure(int rowIndex, ScoreFailure failure);
 
+    /** The row's overdue call was ended after {@code ownNanos} of own time, and does not run again. */
+    default void onCallEnded(long ownNanos) {}
+
     /** Follows the outcomes that became known together. */
     default void flush() {}
 }

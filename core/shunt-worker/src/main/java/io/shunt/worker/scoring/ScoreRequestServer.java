@@ -1,5 +1,6 @@
 package io.shunt.worker.scoring;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
@@ -23,8 +24,10 @@ public final class ScoreRequestServer implements Component {
 
     private final EventLoop loop;
     private final ScorerExecutor executor;
-    private final Map<RequestKey, Cancellable> jobByKey = new HashMap<>();
+    private final Map<RequestKey, OpenRequest> jobByKey = new HashMap<>();
     private long heldBytes;
+
+    private record OpenRequest(ScoreStage stage, ByteString payload, Cancellable job) {}
 
     private record RequestKey(Peer coordinator, long requestId, boolean isIsolated) {}
 
@@ -61,7 +64,13 @@ public final class ScoreRequestServer implements Component {
         heldBytes += byteCount;
         // In order of deadline, a row that only ran beside a fatal one overtakes the many rows of a long query.
         Cancellable job = key.isIsolated()
-                ? executor.submitIsolated(stage, request.getPayload(), request.getQueryHash(), deadlineNanos, replier)
+                ? executor.submitIsolated(
+                        stage,
+                        request.getPayload(),
+                        request.getQueryHash(),
+                        deadlineNanos,
+                        request.getMinOwnNanos(),
+                        replier)
                 : executor.submit(
                         stage,
                         List.of(request.getPayload()),
@@ -70,22 +79,33 @@ public final class ScoreRequestServer implements Component {
                         deadlineNanos,
                         replier);
         Cancellable timer = loop.schedule(deadlineNanos - loop.nanoTime(), () -> endRequest(key));
-        jobByKey.put(key, () -> {
+        Cancellable reportTimer = !request.hasReportAfterNanos()
+                ? () -> {}
+                : loop.schedule(
+                        sentAtNanos + request.getReportAfterNanos() - loop.nanoTime(),
+                        () -> replier.reportOwnTime(executor.sampleOwnNanos(stage, request.getPayload())));
+        jobByKey.put(key, new OpenRequest(stage, request.getPayload(), () -> {
+            reportTimer.cancel();
             heldBytes -= byteCount;
             job.cancel();
             timer.cancel();
-        });
+        }));
     }
 
-    /** Ends an isolated request, and ignores any other {@code requestId}. */
     public void cancelRequest(Peer coordinator, long requestId) {
         endRequest(new RequestKey(coordinator, requestId, /* isIsolated= */ true));
+        var sharedKey = new RequestKey(coordinator, requestId, /* isIsolated= */ false);
+        OpenRequest shared = jobByKey.get(sharedKey);
+        if (shared != null) {
+            endRequest(sharedKey);
+            executor.releaseCalls(shared.stage(), shared.payload());
+        }
     }
 
     private void endRequest(RequestKey key) {
-        Cancellable job = jobByKey.remove(key);
-        if (job != null) {
-            job.cancel();
+        OpenRequest request = jobByKey.remove(key);
+        if (request != null) {
+            request.job().cancel();
         }
     }
 
@@ -114,8 +134,20 @@ public final class ScoreRequestServer implements Component {
                                     : failure));
         }
 
+        @Override
+        public void onCallEnded(long ownNanos) {
+            reportOwnTime(ownNanos);
+        }
+
+        void reportOwnTime(long ownNanos) {
+            if (ownNanos > 0) {
+                sendReply(ScoreReply.newBuilder().setOwnNanos(ownNanos));
+            }
+        }
+
         private void sendReply(ScoreReply.Builder reply) {
-            if (reply.getFailure().getCause() != ScoreFailure.Cause.OVERDUE
+            if (!reply.hasOwnNanos()
+                    && reply.getFailure().getCause() != ScoreFailure.Cause.OVERDUE
                     && reply.getFailure().getCause() != ScoreFailure.Cause.SUSPECTED) {
                 endRequest(key);
             }

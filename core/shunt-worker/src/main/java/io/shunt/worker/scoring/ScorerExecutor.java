@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /** Scores rows with any subset of the scorers, each of which has a {@link ScorerQueue}. Only the event loop calls it. */
 public final class ScorerExecutor {
@@ -131,7 +132,12 @@ public final class ScorerExecutor {
 
     /** Like {@link #submit}, for one row that must not run beside others. */
     Cancellable submitIsolated(
-            ScoreStage stage, ByteString payload, int queryHash, long deadlineNanos, ScoreListener listener) {
+            ScoreStage stage,
+            ByteString payload,
+            int queryHash,
+            long deadlineNanos,
+            long minOwnNanos,
+            ScoreListener listener) {
         return submitToEachScorer(
                 stage,
                 1,
@@ -139,12 +145,13 @@ public final class ScorerExecutor {
                 (queue, scorerListener) -> queue.submitSuspectedRow(
                         queryHash,
                         new ScoreJob(
-                                List.of(payload),
-                                _ -> 0,
-                                deadlineNanos,
-                                deadlineNanos,
-                                scorerListener,
-                                nextSequence++)));
+                                        List.of(payload),
+                                        _ -> 0,
+                                        deadlineNanos,
+                                        deadlineNanos,
+                                        scorerListener,
+                                        nextSequence++)
+                                .setMinOwnNanos(minOwnNanos)));
     }
 
     private Cancellable submitToEachScorer(
@@ -214,6 +221,25 @@ public final class ScorerExecutor {
 
     private SuspectedPayloads getSuspectedPayloads(QueueKey key) {
         return suspectedPayloadsByKey.computeIfAbsent(key, _ -> new SuspectedPayloads());
+    }
+
+    /** Returns the highest own time of the calls of {@code stage} for {@code payload} that have not returned, or 0. */
+    long sampleOwnNanos(ScoreStage stage, ByteString payload) {
+        return streamQueues(stage)
+                .mapToLong(queue -> queue.sampleOwnNanos(payload))
+                .max()
+                .orElse(0);
+    }
+
+    /** Throttles the overdue calls for a row that another worker has scored. */
+    void releaseCalls(ScoreStage stage, ByteString payload) {
+        streamQueues(stage).forEach(queue -> queue.overdueCalls.releaseCall(payload));
+    }
+
+    private Stream<ScorerQueue> streamQueues(ScoreStage stage) {
+        return stage.scorerIndexes().stream()
+                .flatMap(scorerIndex ->
+                        Stream.ofNullable(queueByKey.get(new QueueKey(stage.scorerDigest(), scorerIndex))));
     }
 
     boolean isCongested() {

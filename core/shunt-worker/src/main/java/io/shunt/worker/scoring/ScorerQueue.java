@@ -100,6 +100,13 @@ final class ScorerQueue {
         return isolatedExecutor.submitJob(job);
     }
 
+    /** Returns the {@link io.shunt.protocol.runtime.OwnTime} of a call for {@code payload} that has not returned, or 0. */
+    long sampleOwnNanos(ByteString payload) {
+        return Math.max(
+                overdueCalls.sampleOwnNanos(payload),
+                isolatedExecutor == null ? 0 : isolatedExecutor.sampleOwnNanos(payload));
+    }
+
     int countIsolatedJobs() {
         return isolatedExecutor == null ? 0 : isolatedExecutor.getQueuedJobCount();
     }

@@ -24,7 +24,12 @@ public record ThreadBatchRunner(Processor processor, BatchScorer scorer, ScorerL
                 return run.truncateIfStartedBy(maxStartNanos);
             }
 
-            // Nothing samples these threads, so only its timeout judges a call.
+            @Override
+            public long sampleOwnNanos() {
+                return thread.sampleOwnNanos();
+            }
+
+            // These threads share no lock.
             @Override
             public CallState getCallState() {
                 return CallState.WAITING;

@@ -3,12 +3,14 @@ package io.shunt.node.sandbox;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.protocol.runtime.OwnTime;
 import io.shunt.worker.SuspendableThread;
 import io.shunt.worker.ThreadThrottle;
 import io.shunt.worker.scoring.BatchRunner.CallState;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +25,10 @@ import org.jspecify.annotations.Nullable;
  * In a scorer process, keeps calls that spin from taking the CPU time of the others. Of the long calls that a query waits
  * for, those with the least CPU time run, one for each processor. A call that only blocks is never suspended.
  * It samples the calls only while the worker has found one overdue, so a healthy process has no timer.
- * Each sample also publishes the {@link CallState} of every call.
+ * Each sample also publishes the {@link CallState} of every call, and the {@link OwnTime} of an overdue one.
  */
 final class CallThrottle {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final long INTERVAL_MILLIS = 20;
     private static final long LONG_CALL_CPU_NANOS = MILLISECONDS.toNanos(10);
 
     private final ThreadThrottle throttle = new ThreadThrottle();
@@ -46,6 +47,7 @@ final class CallThrottle {
     final class Entry {
         private final ThreadThrottle.Lease lease = throttle.new Lease();
         private volatile @Nullable SuspendableThread thread;
+        private final OwnTime ownTime = new OwnTime();
         private long startCpuNanos;
         private long sampledCpuNanos = -1;
 
@@ -102,7 +104,7 @@ final class CallThrottle {
             while (entryBySlot.values().stream().anyMatch(entry -> entry.isOverdue)) {
                 throttleLongCalls(processorCount);
                 publishCallStates();
-                Thread.sleep(INTERVAL_MILLIS);
+                Thread.sleep(Duration.ofNanos(OwnTime.INTERVAL_NANOS));
             }
         }
     }
@@ -119,6 +121,8 @@ final class CallThrottle {
         });
         Set<Long> lockOwnerIds =
                 threadBySlot.values().stream().map(ThreadInfo::getLockOwnerId).collect(Collectors.toSet());
+        Set<Long> callThreadIds =
+                threadBySlot.values().stream().map(ThreadInfo::getThreadId).collect(Collectors.toSet());
         threadBySlot.forEach((slotIndex, info) -> {
             Entry entry = requireNonNull(entries.get(slotIndex));
             long cpuNanos = THREADS.getThreadCpuTime(info.getThreadId());
@@ -126,13 +130,18 @@ final class CallThrottle {
             boolean waits = cpuNanos == entry.sampledCpuNanos
                     && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
             entry.sampledCpuNanos = cpuNanos;
+            boolean isBlocked = callThreadIds.contains(info.getLockOwnerId());
+            // A call that polls is rarely runnable, although it uses CPU time in each interval.
+            boolean waitsByChoice = !isBlocked && (waits || info.getThreadState() != Thread.State.RUNNABLE);
+            long ownNanos = entry.isOverdue ? entry.ownTime.addSample(System.nanoTime(), cpuNanos, waitsByChoice) : 0;
             CallState state = lockOwnerIds.contains(info.getThreadId())
                     ? CallState.HOLDS_AWAITED_LOCK
-                    : waits ? CallState.WAITING : CallState.RUNNABLE;
+                    : isBlocked ? CallState.BLOCKED : waits ? CallState.WAITING : CallState.RUNNABLE;
             // The slot passes to another batch only after the removal of its entry.
             entryBySlot.computeIfPresent(slotIndex, (_, current) -> {
                 if (current.equals(entry)) {
                     progress.setCallState(slotIndex, state);
+                    progress.setOwnNanos(slotIndex, ownNanos);
                 }
                 return current;
             });

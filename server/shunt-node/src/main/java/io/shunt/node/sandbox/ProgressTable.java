@@ -26,7 +26,8 @@ final class ProgressTable {
 
     private static final int TRUNCATED = 1 << 30;
 
-    /** A slot's first int is the number of calls that have started, with the bit {@link #TRUNCATED}. Its second is a {@link CallState}. */
+    /** A slot's first int is the number of calls that have started, with the bit {@link #TRUNCATED}. Its second is a {@link CallState}, and its third the
+     * own time of the call in microseconds, up to the largest int. */
     private static final VarHandle STATE = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
     private final ByteBuffer buffer;
@@ -58,6 +59,16 @@ final class ProgressTable {
     void resetSlot(int slotIndex) {
         STATE.setVolatile(buffer, slotIndex * SLOT_BYTES, 0);
         setCallState(slotIndex, CallState.RUNNABLE);
+        setOwnNanos(slotIndex, 0);
+    }
+
+    void setOwnNanos(int slotIndex, long ownNanos) {
+        STATE.setVolatile(
+                buffer, slotIndex * SLOT_BYTES + 2 * Integer.BYTES, Math.clamp(ownNanos / 1_000, 0, Integer.MAX_VALUE));
+    }
+
+    long getOwnNanos(int slotIndex) {
+        return 1_000L * (int) STATE.getVolatile(buffer, slotIndex * SLOT_BYTES + 2 * Integer.BYTES);
     }
 
     @SuppressWarnings("EnumOrdinal") // Both processes run the same classes.

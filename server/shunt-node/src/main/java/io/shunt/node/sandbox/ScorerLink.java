@@ -142,6 +142,12 @@ final class ScorerLink implements ScorerSandbox {
             return pending == null || hasResult ? BatchRunner.CallState.RUNNABLE : pending.getCallState();
         }
 
+        /** The scorer's process takes the samples. */
+        @Override
+        public long sampleOwnNanos() {
+            return pending == null || hasResult ? 0 : pending.getOwnNanos();
+        }
+
         @Override
         public void setThrottled(boolean throttled) {
             if (pending != null) {

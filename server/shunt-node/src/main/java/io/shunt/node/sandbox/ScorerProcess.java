@@ -82,6 +82,10 @@ final class ScorerProcess {
             return progress.getCallState(slotIndex);
         }
 
+        long getOwnNanos() {
+            return progress.getOwnNanos(slotIndex);
+        }
+
         /** Makes the running call the last one, and returns its first row. Returns nothing if the batch has a result. */
         OptionalInt truncateBatch() {
             synchronized (ScorerProcess.this) {

@@ -200,7 +200,7 @@ class ProcessSandboxTest {
             ScorerProcess.PendingBatch blocked = sendBatch(sandbox, new CompletableFuture<>(), "locks");
 
             assertThat(waitUntil(
-                            () -> blocked.getCallState() == CallState.WAITING
+                            () -> blocked.getCallState() == CallState.BLOCKED
                                     && owner.getCallState() == CallState.HOLDS_AWAITED_LOCK,
                             TIMEOUT))
                     .isTrue();

@@ -76,6 +76,10 @@ public final class QueryDeadlines {
         return rowRequests == null ? earliestNanos : rowRequests.apply(row).deadlineNanos();
     }
 
+    long getRowTimeoutNanos(Row row) {
+        return rowRequests == null ? timeoutNanos : rowRequests.apply(row).getTimeoutNanos();
+    }
+
     /** Returns the timeout of the first query. */
     long getTimeoutNanos() {
         return timeoutNanos;

@@ -198,7 +198,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         if (row.state != Row.State.HELD) {
             return;
         }
-        if (scoreFailures.interceptRow(row, nowNanos)) {
+        if (scoreFailures.interceptRow(row)) {
             reuse.releaseClaims();
         } else {
             ledger.queueRow(row, null, nowNanos);

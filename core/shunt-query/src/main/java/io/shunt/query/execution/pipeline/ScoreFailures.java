@@ -72,7 +72,7 @@ public final class ScoreFailures {
     }
 
     /** Takes a held row if an earlier failure keeps it out of batches, and returns whether it did. */
-    boolean interceptRow(Row row, long nowNanos) {
+    boolean interceptRow(Row row) {
         ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(getScorerDigest(), row.getKey());
         row.failedScorers = row.failedScorers.plus(rowSuspectedScorers);
         boolean isSuspected = rowSuspectedScorers.containsAny(listMissingScorers(row));
@@ -80,7 +80,7 @@ public final class ScoreFailures {
             knownSuspectCount++;
             suspectedScorers = suspectedScorers.plus(rowSuspectedScorers);
         }
-        if (failIfQuarantined(row, nowNanos)) {
+        if (failIfQuarantined(row)) {
             return true;
         }
         if (isSuspected) {
@@ -151,9 +151,9 @@ public final class ScoreFailures {
     }
 
     /** Fails a row if it is quarantined for a scorer that it needs, and returns whether it did. */
-    private boolean failIfQuarantined(Row row, long nowNanos) {
+    private boolean failIfQuarantined(Row row) {
         ScoreFailure failure = recovery.findQuarantinedFailure(
-                getScorerDigest(), row.getKey(), pipeline.getDeadlines().getRowDeadlineNanos(row) - nowNanos);
+                getScorerDigest(), row.getKey(), pipeline.getDeadlines().getRowTimeoutNanos(row));
         if (failure == null) {
             return false;
         }
@@ -360,7 +360,8 @@ public final class ScoreFailures {
                 new ScoreStage(getScorerDigest(), listMissingScorers(row).indexes()),
                 row.getKey(),
                 row.payload,
-                pipeline.queryHash);
+                pipeline.queryHash,
+                pipeline.getDeadlines().getRowTimeoutNanos(row));
     }
 
     private long getScorerDigest() {

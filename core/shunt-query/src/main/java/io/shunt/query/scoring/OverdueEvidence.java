@@ -1,0 +1,42 @@
+package io.shunt.query.scoring;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The own time of one row's overdue calls, which their workers report just before the query gives up, or when they end an isolated
+ * call. An overdue call without such a report may only lack a core, wait for another row's lock, or be on a worker that has paused.
+ */
+final class OverdueEvidence {
+    /** A call with this much own time is evidence in a query of any length. */
+    private static final long MAX_REQUIRED_NANOS = SECONDS.toNanos(5);
+
+    private final Map<String, Long> ownNanosByWorkerId = new HashMap<>();
+    private boolean isIsolated;
+
+    void recordOwnTime(String workerId, long ownNanos) {
+        ownNanosByWorkerId.merge(workerId, ownNanos, Math::max);
+    }
+
+    /** Isolated rows run in sequence, after the start of a process, so less of the query's time is left for each. */
+    void startIsolation() {
+        isIsolated = true;
+    }
+
+    /** Returns the own time that one call needs to fail the row in a query of {@code timeoutNanos}. */
+    long getRequiredNanos(long timeoutNanos) {
+        return Math.min(timeoutNanos / (isIsolated ? 4 : 2), MAX_REQUIRED_NANOS);
+    }
+
+    /** Returns whether the row is too slow for a query of {@code timeoutNanos} on some worker. */
+    boolean isConclusive(long timeoutNanos) {
+        return ownNanosByWorkerId.values().stream().anyMatch(ownNanos -> ownNanos >= getRequiredNanos(timeoutNanos));
+    }
+
+    /** The second call starts later, and only rules out a fault of the first one's worker. */
+    boolean isConfirmedBy(String workerId, long timeoutNanos) {
+        return ownNanosByWorkerId.getOrDefault(workerId, 0L) >= getRequiredNanos(timeoutNanos) / 2;
+    }
+}
