@@ -16,7 +16,7 @@ record ClientHandshake(String peerId, String token, RevokedCertificates revoked)
     public void start(Connection connection) throws SSLException {
         SSLSession session = connection.findTlsSession();
         if (session != null) {
-            revoked.verifyPeer(session);
+            connection.requireUnrevoked(revoked, session);
         }
         connection.sendHandshake(
                 connection.getVersions().createMessage().setToken(token).build());

@@ -65,7 +65,7 @@ final class NodeHandshake implements Handshake {
         SSLSession session = connection.findTlsSession();
         if (session != null) {
             TlsContexts.verifyNodeId(session, peerId);
-            revoked.verifyPeer(session);
+            connection.requireUnrevoked(revoked, session);
         }
         if (isConnector || isFirstMessage) {
             sendProof(connection);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates that a node or client refuses. They are compared by key, because one ECDSA signature has several
- * encodings. A handshake reads the file again if its size has changed. Thread-safe, because event loops share it.
+ * encodings. Each check reads the file again if its size has changed. Thread-safe, because event loops share it.
  */
 final class RevokedCertificates {
     private final @Nullable Path file;

@@ -268,6 +268,19 @@ class AuthenticationTest {
     }
 
     @Test
+    void closesTheOpenConnectionOfARevokedCertificate() throws IOException {
+        TestProcess lostNode = startTlsNode("b", "b", directory);
+        TestProcess peer = startTlsNode("a", "a", directory);
+        link(peer, lostNode, "b");
+        peer.send("b", createPing(1));
+        assertThat(lostNode.takeMessage().envelope()).isEqualTo(createPing(1));
+
+        CertificateAuthority.openOrCreate(directory).revoke("b");
+
+        assertThat(peer.takeDisconnect().getId()).isEqualTo("b");
+    }
+
+    @Test
     void runningClientWithholdsTokenFromRevokedCoordinator() throws IOException {
         TestProcess lostNode = startTlsNode("b", "b", directory);
         TestProcess client = processes.startClient(TOKEN, directory.resolve("ca.pem"));
