@@ -9,6 +9,7 @@ import io.shunt.api.RuleChangePreview;
 import io.shunt.api.RuleSet;
 import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.client.Previews;
 import io.shunt.client.ProposalClient;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -193,8 +195,8 @@ final class Catalog implements AutoCloseable {
         return version == 0 ? List.of() : getRules(version).rules();
     }
 
-    QueryResult recall(RecallRequest request) {
-        return await(client.recall(request));
+    QueryResult previewEffect(BiFunction<Long, Duration, RecallRequest> createRequest) {
+        return await(Previews.previewChange(client, createRequest, TIMEOUT));
     }
 
     private static <T> T await(CompletableFuture<T> future) {

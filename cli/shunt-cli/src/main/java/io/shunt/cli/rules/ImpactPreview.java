@@ -22,6 +22,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ final class ImpactPreview {
     private static final int MAX_LISTED_SCAN_COUNT = 50;
 
     private final List<ResultRow> rows = new ArrayList<>();
-    private final Function<RecallRequest, QueryResult> recall;
+    private final Function<BiFunction<Long, Duration, RecallRequest>, QueryResult> recall;
     private final InstantSource clock;
     private final Instant now;
     private final Instant retainedFrom;
@@ -46,7 +47,10 @@ final class ImpactPreview {
 
     private long scanCount;
 
-    ImpactPreview(Function<RecallRequest, QueryResult> recall, Duration retention, InstantSource clock) {
+    ImpactPreview(
+            Function<BiFunction<Long, Duration, RecallRequest>, QueryResult> recall,
+            Duration retention,
+            InstantSource clock) {
         this.recall = recall;
         this.clock = clock;
         now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
@@ -54,9 +58,9 @@ final class ImpactPreview {
     }
 
     /** Throws {@link ShuntException} if a recall fails, after printing the result of the earlier ones. */
-    void print(long activeVersion, RuleDiff diff, PrintWriter output) {
+    void print(RuleDiff diff, PrintWriter output) {
         try {
-            recallRecentScans(activeVersion, diff);
+            recallRecentScans(diff);
         } catch (ShuntException e) {
             throw new ShuntException(e.getCode(), "the preview is incomplete: " + e.getMessage());
         } finally {
@@ -67,7 +71,7 @@ final class ImpactPreview {
     }
 
     /** Recalls backwards from now in growing windows. */
-    private void recallRecentScans(long activeVersion, RuleDiff diff) {
+    private void recallRecentScans(RuleDiff diff) {
         var proposal = new RuleChange(diff.getUpserts(), diff.getDeletedIds(), false, "", null, null, false);
         Instant endTime = clock.instant().plus(TARGET_DURATION);
 
@@ -79,24 +83,24 @@ final class ImpactPreview {
                 ageSeconds *= 4) {
             Instant from = ageSeconds > maxAgeSeconds ? null : now.minusSeconds(ageSeconds);
             try {
-                recallWindow(activeVersion, proposal, from);
+                recallWindow(proposal, from);
             } catch (ShuntException e) {
                 if (from == null || e.getCode() != ErrorCode.OUTSIDE_RETENTION) {
                     throw e;
                 }
                 // An earlier, shorter retention has purged the start of the window, so no older scan is stored.
-                recallWindow(activeVersion, proposal, /* from= */ null);
+                recallWindow(proposal, /* from= */ null);
             }
         }
     }
 
-    private void recallWindow(long activeVersion, RuleChange proposal, @Nullable Instant from) {
-        QueryResult result = recall.apply(new RecallRequest(
+    private void recallWindow(RuleChange proposal, @Nullable Instant from) {
+        QueryResult result = recall.apply((activeVersion, timeout) -> new RecallRequest(
                 activeVersion,
                 from,
                 coveredFrom,
                 /* stations= */ null,
-                Catalog.TIMEOUT,
+                timeout,
                 /* explain= */ false,
                 /* includeScans= */ true,
                 OnScoreError.FAIL,

@@ -79,8 +79,8 @@ final class ProposalsCommand implements Callable<Integer> {
         long activeVersion = catalog.getActiveVersion();
         if (proposal.state().isPending() && !diff.isEmpty() && activeVersion > 0) {
             try {
-                new ImpactPreview(catalog::recall, catalog.getScanRetention(), InstantSource.system())
-                        .print(activeVersion, diff, output);
+                new ImpactPreview(catalog::previewEffect, catalog.getScanRetention(), InstantSource.system())
+                        .print(diff, output);
             } catch (ShuntException e) {
                 if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
                     throw e;

@@ -151,8 +151,8 @@ final class Publisher {
         RuleDiff diff = printPreviewDiff(catalog, preview, output);
         try {
             if (!diff.isEmpty() && preview.baseVersion() > 0) {
-                new ImpactPreview(catalog::recall, catalog.getScanRetention(), InstantSource.system())
-                        .print(preview.baseVersion(), diff, output);
+                new ImpactPreview(catalog::previewEffect, catalog.getScanRetention(), InstantSource.system())
+                        .print(diff, output);
             }
         } finally {
             preview.refusals().forEach(refusal -> skippedRefusals.add(refusal.message()));

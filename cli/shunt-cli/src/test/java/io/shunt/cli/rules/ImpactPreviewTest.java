@@ -47,8 +47,11 @@ class ImpactPreviewTest {
 
     private List<String> runPreview(List<Instant> scanTimes) {
         var output = new StringWriter();
-        new ImpactPreview(request -> countScans(request, scanTimes), Duration.ofHours(1), () -> now)
-                .print(1, RuleDiff.compute(List.of(), List.of()), new PrintWriter(output));
+        new ImpactPreview(
+                        createRequest -> countScans(createRequest.apply(1L, Catalog.TIMEOUT), scanTimes),
+                        Duration.ofHours(1),
+                        () -> now)
+                .print(RuleDiff.compute(List.of(), List.of()), new PrintWriter(output));
         return output.toString().lines().toList();
     }
 
