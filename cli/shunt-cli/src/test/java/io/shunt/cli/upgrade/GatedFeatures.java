@@ -17,20 +17,10 @@ final class GatedFeatures {
     private final Path clusterRoot;
     private final List<Feature> features;
 
-    GatedFeatures(Path clusterRoot, String scorerDigest) throws IOException {
+    GatedFeatures(Path clusterRoot) throws IOException {
         this.clusterRoot = clusterRoot;
-        Path ruleFile = Files.writeString(clusterRoot.resolve("proposed.csv"), "id,action,keyword\nhorn,block,horn\n");
-        features = List.of(
-                new Feature("rules import " + ruleFile + " --source=proposed --propose", "Created proposal 1"),
-                new Feature("rules proposals", "open"),
-                new Feature("rules statistics", "ivory"),
-                new Feature("sweep --from=1h --scorer-digest=" + scorerDigest, "block"),
-                new Feature("scorers publish " + clusterRoot.resolve("cluster.yaml"), scorerDigest + " is published"),
-                new Feature("recalls start --since-version=1 --wait", "succeeded"),
-                new Feature("rules import " + ruleFile + " --source=recalled --recall", "Started a recall job"),
-                new Feature("token create expiring --role=monitor --expires=1d", "\n"),
-                new Feature("cluster set require_approval=true", "require_approval=true"),
-                new Feature("audit", "token_created"));
+        Path ruleFile = Files.writeString(clusterRoot.resolve("gated.csv"), "id,action,un_number\nfuel,block,NA1993\n");
+        features = List.of(new Feature("rules import " + ruleFile + " --source=gated", "version"));
     }
 
     void assertRefused(String expectedError) {

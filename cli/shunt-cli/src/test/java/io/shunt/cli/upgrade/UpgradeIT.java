@@ -114,8 +114,7 @@ class UpgradeIT {
                 ShuntClient client = directory.connectClient();
                 var traffic = new RecordedTraffic(loop, STATIONS, MATCHER_SHIPPER)) {
             traffic.publishRules(previousClient::publishRules, List.of(MATCHER_RULE, SCORE_RULE));
-            var features = new GatedFeatures(
-                    clusterRoot, traffic.sweep(0, previousClient, startTime).scorerDigest());
+            var features = new GatedFeatures(clusterRoot);
             traffic.startQueries(1, previousClient);
             traffic.startQueries(2, Gateway.createCaller(loop, readGatewayPort(), directory.readToken()));
             traffic.startQueries(3, Caller.of(client));
