@@ -76,7 +76,7 @@ public final class CatalogReplica implements Component {
     private int addressHash;
     private boolean isCurrent;
 
-    /** Whether this replica was current at a seal, so that {@link #known} stays valid while the next log starts. */
+    /** Whether this process was current at a seal, or was added by it, so that {@link #known} is valid while the next log starts. */
     private boolean isCrossingSeal;
 
     /** Witnesses record no activation, so old disks may lack that of their newest version. */
@@ -200,10 +200,15 @@ public final class CatalogReplica implements Component {
 
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
-            case GENERATION_PROBE -> replica.generations().onProbe(sender, message.getGenerationProbe());
+            case GENERATION_PROBE -> {
+                replica.generations().getMonitor().onHeartbeat(sender, message.getSenderAddress(), known.topology());
+                replica.generations().onProbe(sender, message.getGenerationProbe());
+            }
+            case REPLICA_CHECK -> replica.generations().getMonitor().onCheck(sender);
+            case REPLICA_REPORT -> replica.generations().getMonitor().onReport(sender, message.getReplicaReport());
             case LATER_GENERATION -> replica.generations().onLaterGeneration(message.getLaterGeneration());
             case STATE_COMPARISON_REQUEST -> {
-                replica.generations().recordHeartbeat(sender);
+                replica.generations().getMonitor().onHeartbeat(sender, "", known.topology());
                 replica.divergence().onRequest(sender, message.getStateComparisonRequest());
             }
             case STATE_COMPARISON_REPLY ->
@@ -433,7 +438,10 @@ public final class CatalogReplica implements Component {
 
         @Override
         public void onLaterGeneration(CatalogPosition position, boolean isSeal) {
-            isCrossingSeal = isSeal && (isCurrent || isCrossingSeal);
+            isCrossingSeal = (isSeal && (isCurrent || isCrossingSeal))
+                    || replica.generations()
+                            .getMonitor()
+                            .isProcessOlderThan(position.getTopology().getGeneration());
             isCurrent = false;
             if (!isSeal) {
                 known = Positions.EMPTY;

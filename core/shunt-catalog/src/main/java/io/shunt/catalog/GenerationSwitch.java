@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.shunt.api.ShuntException;
 import io.shunt.catalog.pin.Positions;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.protocol.Pin;
@@ -18,9 +17,7 @@ import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +32,6 @@ public final class GenerationSwitch {
     private static final Logger LOG = LoggerFactory.getLogger(GenerationSwitch.class);
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-    /** A replica counts as running for this long after its last heartbeat. */
-    private static final long HEARTBEAT_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
     /** An empty log waits this long for a leader before it fetches the seed. */
     private static final long SEED_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -49,7 +43,7 @@ public final class GenerationSwitch {
     private final CatalogStateMachine stateMachine;
     private final BackgroundExecutor background;
     private final Listener listener;
-    private final Map<String, Long> heartbeatNanosById = new ConcurrentHashMap<>();
+    private final ReplicaMonitor monitor;
     private final SeedTransfer seedTransfer;
     private String ownAddress = "";
     private long generationStartNanos;
@@ -84,14 +78,20 @@ public final class GenerationSwitch {
         this.stateMachine = stateMachine;
         this.background = background;
         this.listener = listener;
+        monitor = new ReplicaMonitor(context, log);
         seedTransfer = new SeedTransfer(context.loop());
     }
 
     void start(Topology clusterFile) {
         ownAddress = CatalogMessages.getAddress(clusterFile, context.nodeId());
+        monitor.setOwnAddress(ownAddress);
         generationStartNanos = context.loop().nanoTime();
         nextSealSearchNanos = generationStartNanos;
         probePeers();
+    }
+
+    ReplicaMonitor getMonitor() {
+        return monitor;
     }
 
     SeedTransfer getSeedTransfer() {
@@ -149,27 +149,7 @@ public final class GenerationSwitch {
                 });
     }
 
-    /** Throws {@link ShuntException} unless most of {@code replicaIds} run, as their generation needs. Any thread may call it. */
-    void checkMajorityRuns(List<String> replicaIds) {
-        long minHeartbeatNanos = context.loop().nanoTime() - HEARTBEAT_TIMEOUT_NANOS;
-        List<String> silentIds = replicaIds.stream()
-                .filter(id -> !id.equals(context.nodeId())
-                        && heartbeatNanosById.getOrDefault(id, minHeartbeatNanos) - minHeartbeatNanos <= 0)
-                .toList();
-        if (2 * silentIds.size() >= replicaIds.size()) {
-            throw ShuntException.invalidArgument(
-                    "the catalog replicas %s would have no running majority; start %s first"
-                            .formatted(replicaIds, silentIds));
-        }
-    }
-
-    /** A running replica sends either probes or comparisons of its state. */
-    void recordHeartbeat(Peer sender) {
-        heartbeatNanosById.put(sender.getId(), context.loop().nanoTime());
-    }
-
     void onProbe(Peer sender, CatalogGeneration generation) {
-        recordHeartbeat(sender);
         // A peer leaves its log for the announced generation, whose only seed may not be durable yet.
         if (isSwitching) {
             return;
@@ -297,6 +277,10 @@ public final class GenerationSwitch {
             seedTransfer.withdrawSeed();
             startLog(topology, records, onStarted);
             listener.onLaterGeneration(position, isSeal);
+            // Pins may need the added replica at once, and it has no log to leave.
+            listPeers().stream()
+                    .filter(peer -> monitor.isProcessOlderThan(peer.getId(), topology.getGeneration()))
+                    .forEach(this::announceGeneration);
         }
         context.loop().execute(listener::onSwitchChanged);
     }
@@ -340,7 +324,11 @@ public final class GenerationSwitch {
 
     private void sendProbe(Peer peer) {
         if (peer.isWritable()) {
-            CatalogMessages.send(peer, CatalogMessage.newBuilder().setGenerationProbe(getGeneration()));
+            CatalogMessages.send(
+                    peer,
+                    CatalogMessage.newBuilder()
+                            .setGenerationProbe(getGeneration())
+                            .setSenderAddress(ownAddress));
         }
     }
 

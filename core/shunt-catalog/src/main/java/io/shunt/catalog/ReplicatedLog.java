@@ -59,6 +59,11 @@ public interface ReplicatedLog extends Component {
         return List.of();
     }
 
+    /** Returns the free space for the log of a next generation, or 0 while this log has failed. It does not block; any thread may call it. */
+    default long getWritableBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns a committed entry that is not behind the state machine, or null if there is none. */
     default @Nullable LogPosition getCommittedPosition() {
         return null;

@@ -30,6 +30,7 @@ import io.shunt.protocol.codec.UnknownFields;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.ChangePreview;
@@ -46,7 +47,7 @@ import io.shunt.protocol.wire.TopologyChangeRecord;
 import io.shunt.protocol.wire.VersionList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 
 /** Evaluates a request against one state. It runs on the background executor, and changes nothing. */
 final class RequestEvaluator {
@@ -63,8 +64,8 @@ final class RequestEvaluator {
     private final EventLoop clock;
     private final HistoryLimits limits;
 
-    /** Throws unless a majority of the given replicas runs. */
-    private final Consumer<List<String>> checkMajorityRuns;
+    /** Throws unless most replicas of the given topology could start it. */
+    private final BiFunction<CatalogState, ClusterState, CatalogGeneration> createNextGeneration;
 
     sealed interface Decision {
         /** The request is a read, or a write that the state already has. */
@@ -80,8 +81,12 @@ final class RequestEvaluator {
         record Stage(StagedChange change) implements Decision {}
     }
 
-    RequestEvaluator(RuleTable table, EventLoop clock, HistoryLimits limits, Consumer<List<String>> checkMajorityRuns) {
-        this.checkMajorityRuns = checkMajorityRuns;
+    RequestEvaluator(
+            RuleTable table,
+            EventLoop clock,
+            HistoryLimits limits,
+            BiFunction<CatalogState, ClusterState, CatalogGeneration> createNextGeneration) {
+        this.createNextGeneration = createNextGeneration;
         this.limits = limits;
         this.table = table;
         this.clock = clock;
@@ -154,7 +159,7 @@ final class RequestEvaluator {
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
         var evaluator = new RequestEvaluator(
-                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits, checkMajorityRuns);
+                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits, createNextGeneration);
         return () -> evaluator.evaluate(state, request);
     }
 
@@ -298,9 +303,8 @@ final class RequestEvaluator {
         topology = SettingChanges.recordEndOfApproval(state.topology(), topology, clock.wallTimeMillis());
         List<String> replicaIds = CatalogMessages.getReplicaIds(new Topology(topology));
         if (!replicaIds.equals(CatalogMessages.getReplicaIds(new Topology(state.topology())))) {
-            checkMajorityRuns.accept(replicaIds);
             topology = topology.toBuilder()
-                    .setGeneration(Generations.createSealSuccessor(state.topology(), request.getId()))
+                    .setGeneration(createNextGeneration.apply(state, topology))
                     .build();
         }
         CatalogCommand.Builder command = CatalogState.createCommand();

@@ -146,7 +146,7 @@ final class RequestServer {
                 replica.table(),
                 replica.getLoop(),
                 HistoryLimits.createForHeap(maxHeapBytes),
-                replica.generations()::checkMajorityRuns);
+                replica.generations().getMonitor()::createNextGeneration);
         responseBlobs = new BlobTransfers(replica.getLoop(), maxHeapBytes / 8);
     }
 

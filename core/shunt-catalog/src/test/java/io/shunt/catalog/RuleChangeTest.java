@@ -55,7 +55,10 @@ class RuleChangeTest {
     void refusesAChangePastTheLimitOfVersions() {
         CatalogState state = CatalogState.createEmpty();
         var evaluator = new RequestEvaluator(
-                new RuleTable(), cluster.getLoop("catalog-0"), HistoryLimits.createForHeap(4L << 30), _ -> {});
+                new RuleTable(),
+                cluster.getLoop("catalog-0"),
+                HistoryLimits.createForHeap(4L << 30),
+                (_, next) -> next.getGeneration());
         Function<Integer, RequestEvaluator.Decision> addRules = ruleCount -> {
             CatalogRequest change =
                     CatalogCodec.encodeChange(RuleChange.of(TestCluster.createRules("rule", ruleCount), List.of()));

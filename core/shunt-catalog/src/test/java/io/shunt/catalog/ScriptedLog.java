@@ -52,6 +52,7 @@ final class ScriptedLog implements ReplicatedLog {
     /** While set, reading the unapplied commands fails. */
     boolean isUnreadable;
 
+    long writableBytes = Long.MAX_VALUE;
     int stepDownCount;
     String haltReason;
 
@@ -97,6 +98,12 @@ final class ScriptedLog implements ReplicatedLog {
     void setApplyLimit(int commandCount) {
         applyLimit = commandCount;
         scheduleApply();
+    }
+
+    /** Gives a new replica an empty log of its own, until it starts the next generation. */
+    void excludeFromFirstGeneration() {
+        generation = new Generation(null, List.of(), new ArrayList<>());
+        hasSeed = false;
     }
 
     void holdApply() {
@@ -176,6 +183,11 @@ final class ScriptedLog implements ReplicatedLog {
     @Override
     public CatalogGeneration getGeneration(long catalogId) {
         return generation.id() == null ? ReplicatedLog.super.getGeneration(catalogId) : generation.id();
+    }
+
+    @Override
+    public long getWritableBytes() {
+        return writableBytes;
     }
 
     @Override

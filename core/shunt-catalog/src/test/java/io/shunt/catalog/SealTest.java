@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogCommand;
+import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.NodeRole;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -102,6 +105,87 @@ class SealTest {
         cluster.start("catalog-3");
         cluster.scheduler.runFor(Duration.ofSeconds(1));
         cluster.callSuccessfully(createAddition("catalog-3"));
+    }
+
+    @Test
+    void refusesASealWhoseMajorityNeedsAReplicaThatCannotWrite() {
+        cluster.getLog(2).writableBytes = 1 << 20;
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+        cluster.assertRefused(createRemoval("catalog-1"), ErrorCode.INVALID_ARGUMENT, "[catalog-2] need a working log");
+
+        cluster.callSuccessfully(createRemoval("catalog-2"));
+    }
+
+    @Test
+    void refusesASealWhoseMajorityNeedsAReplicaThatOnlySendsOrHasAnotherAddress() {
+        Cancellable closedPort = cluster.network.drop((_, receiverId, _) -> receiverId.equals("catalog-3"));
+        startReplacementOfDeadReplica();
+        cluster.assertRefused(createAddition("catalog-3"), ErrorCode.INVALID_ARGUMENT, "[catalog-2, catalog-3]");
+
+        closedPort.cancel();
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        CatalogRequest.Builder misaddressed = createAddition("catalog-3").toBuilder();
+        misaddressed.getAddMemberBuilder().setAddress("catalog-3:7001");
+
+        cluster.assertRefused(misaddressed.build(), ErrorCode.INVALID_ARGUMENT, "[catalog-2, catalog-3]");
+    }
+
+    @Test
+    void addedReplicaAnswersPinsBeforeItHasTheLog() {
+        cluster.upsert("ivory");
+        startReplacementOfDeadReplica();
+
+        CompletableFuture<CatalogResponse> seal = cluster.startCall(createAddition("catalog-3"));
+
+        while (!seal.isDone()) {
+            assertThat(cluster.measure(
+                            () -> assertThat(cluster.pin("coordinator-1").ruleVersion())
+                                    .isEqualTo(1)))
+                    .isLessThan(Duration.ofMillis(50));
+            cluster.scheduler.runFor(Duration.ofMillis(2));
+        }
+        assertThat(seal.join().getFailure().getMessage()).isEmpty();
+    }
+
+    @Test
+    void addedReplicaAnswersNoPinBeforeItHasTheLogIfItHasRestartedSinceTheSeal() {
+        cluster.upsert("ivory");
+        startReplacementOfDeadReplica();
+        cluster.callSuccessfully(createAddition("catalog-3"));
+        cluster.upsert("coral");
+
+        cluster.log.generationByNodeId.remove("catalog-3");
+        cluster.restart("catalog-3");
+        cluster.getLog(3).holdApply();
+        CompletableFuture<Pin> pin = cluster.startPin("coordinator-1");
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(pin).isNotDone();
+        cluster.getLog(3).releaseApply();
+        assertThat(cluster.await(pin).ruleVersion()).isEqualTo(2);
+    }
+
+    /** A stored seal with the id of a started generation counts as committed, whatever precedes it. */
+    @Test
+    void eachProposalOfOneSealNamesAnotherGeneration() {
+        List<CatalogGeneration> generations = new ArrayList<>();
+        cluster.log.onUncommitted = command -> generations.add(CatalogCodec.parse(CatalogCommand.parser(), command)
+                .getTopology()
+                .getGeneration());
+
+        var _ = cluster.startCall(createRemoval("catalog-2"));
+        cluster.runUntil(() -> generations.size() >= 3);
+
+        assertThat(generations).doesNotHaveDuplicates().allMatch(generation -> generation.getNumber() == 1);
+    }
+
+    private void startReplacementOfDeadReplica() {
+        cluster.nodeById.get("catalog-2").crash();
+        cluster.clusterFile.addMembers(createAddition("catalog-3").getAddMember());
+        cluster.start("catalog-3");
+        cluster.getLog(3).excludeFromFirstGeneration();
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
     }
 
     static CatalogRequest createAddition(String nodeId) {

@@ -1,6 +1,7 @@
 package io.shunt.raft;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +40,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
     private static final long DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16 << 20;
     private static final long REOPEN_DELAY_NANOS = SECONDS.toNanos(3);
+    private static final long FREE_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final NodeContext context;
     private final Path directory;
@@ -62,12 +64,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private RatisSession.@Nullable Environment environment;
     private volatile @Nullable RatisSession session;
     private volatile boolean isClosed;
+    private volatile long freeBytes;
 
     /** Why the previous session ended, until the current one has caught up. */
-    private @Nullable String failure;
+    private volatile @Nullable String failure;
 
     /** Why this replica takes no part until its process ends or the next generation starts. */
-    private @Nullable String haltReason;
+    private volatile @Nullable String haltReason;
 
     /** {@code adminTokenFile} gets a copy of a generated first token, unless its directory is read-only. */
     public RatisLog(NodeContext context, Path directory, Path adminTokenFile) {
@@ -109,6 +112,22 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                             .formatted(e, directory));
         }
         requireNonNull(witnesses).start();
+        measureFreeSpace();
+    }
+
+    private void measureFreeSpace() {
+        fileExecutor.execute(() -> {
+            freeBytes = directory.toFile().getUsableSpace();
+            if (!isClosed) {
+                context.loop()
+                        .execute(() -> context.loop().schedule(FREE_SPACE_INTERVAL_NANOS, this::measureFreeSpace));
+            }
+        });
+    }
+
+    @Override
+    public long getWritableBytes() {
+        return failure == null && haltReason == null ? freeBytes : 0;
     }
 
     @Override

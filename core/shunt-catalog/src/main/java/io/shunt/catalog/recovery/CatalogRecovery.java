@@ -26,6 +26,8 @@ import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,7 +147,8 @@ public final class CatalogRecovery {
 
         private final @Nullable TokenGrant newToken;
         private final Consumer<RecoveryResult> onResult;
-        private final WitnessSurvey survey;
+        private final Set<String> unrelatedIds = new TreeSet<>();
+        private WitnessSurvey survey;
         private final long logGenerationNumber = generations.getGeneration().getNumber();
         private Phase phase = Phase.SURVEYING;
         private CatalogGeneration generation = CatalogGeneration.getDefaultInstance();
@@ -156,7 +159,8 @@ public final class CatalogRecovery {
             this.request = request;
             this.onResult = onResult;
             newToken = request != null && request.hasNewToken() ? request.getNewToken() : null;
-            survey = new WitnessSurvey(context, clusterFile, content.applied().topology(), this::advancePhase);
+            survey = new WitnessSurvey(
+                    context, clusterFile, content.applied().topology(), unrelatedIds, this::advancePhase);
         }
 
         private void advancePhase() {
@@ -167,6 +171,13 @@ public final class CatalogRecovery {
                 finishAttempt(createRefusal(
                         seed == null ? ErrorCode.VERSION_CONFLICT : ErrorCode.OUTCOME_UNKNOWN,
                         "another replica has started a generation meanwhile"));
+                return;
+            }
+            if (phase == Phase.SURVEYING && unrelatedIds.addAll(survey.listUnrelatedIds())) {
+                LOG.warn("the recovery ignores {}, which have the record of another catalog", unrelatedIds);
+                survey.cancel();
+                survey = new WitnessSurvey(
+                        context, clusterFile, content.applied().topology(), unrelatedIds, this::advancePhase);
                 return;
             }
             boolean hasAllAnswers = survey.listSilentIds().isEmpty();
@@ -280,6 +291,12 @@ public final class CatalogRecovery {
         private @Nullable RecoveryResult findRefusal(LogContent logContent) {
             if (request == null && !listUnlistedReplicas().isEmpty()) {
                 return createRefusal(ErrorCode.VERSION_CONFLICT, "a replica was added during the recovery");
+            }
+            if (!survey.listUnrelatedIds().isEmpty()) {
+                return createRefusal(
+                        ErrorCode.VERSION_CONFLICT,
+                        "%s have answered late, with the record of another catalog; repeat the recovery"
+                                .formatted(survey.listUnrelatedIds()));
             }
             RecoveryResult missingQuorum = findMissingQuorum(logContent);
             // An empty catalog refuses queries until the operator restores or imports rules.

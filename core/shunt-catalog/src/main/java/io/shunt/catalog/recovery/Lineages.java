@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.OwnedVersions;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.random.RandomGenerator;
@@ -40,6 +41,18 @@ public final class Lineages {
     public static boolean descendsFrom(ClusterState current, ClusterState backup) {
         return getOriginalCatalogId(current) == getOriginalCatalogId(backup)
                 && current.getLineage().getHighestEpoch() >= backup.getEpoch();
+    }
+
+    /** Returns no id for a cluster file. A restore changes the original id, and a recovery may change the other. */
+    public static List<Long> listCatalogIds(ClusterState topology) {
+        return topology.getCatalogId() == 0
+                ? List.of()
+                : List.of(topology.getCatalogId(), getOriginalCatalogId(topology));
+    }
+
+    /** Returns whether both results of {@link #listCatalogIds} are known, and share no id. */
+    public static boolean areUnrelated(List<Long> catalogIds, List<Long> otherIds) {
+        return !catalogIds.isEmpty() && !otherIds.isEmpty() && Collections.disjoint(catalogIds, otherIds);
     }
 
     /** Makes {@code topology} continue the catalog that had reached {@code lostTopology} and {@code highestVersion}. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the replica's state with the witnesses' records by content. A starting replica serves only once it has everything that
  * most witnesses have recorded. A later reply that shows more stops every replica: most witnesses were on old disks too.
+ * The record of an unrelated catalog only delays a start, until most witnesses have shown one of this catalog.
  */
 public final class LostStateDetector {
     private static final long SURVEY_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
@@ -83,8 +84,10 @@ public final class LostStateDetector {
                 && message.getLostStateReport().getGenerationNumber() == getGenerationNumber()) {
             log.halt(message.getLostStateReport().getReason());
         } else if (message.hasReply()) {
-            uncheckedReplyById.compute(
-                    sender.getId(), (_, _) -> lacksRecord(message.getReply()) ? message.getReply() : null);
+            WitnessReply reply = message.getReply();
+            boolean isIgnored = witnesses.hasUnrelatedRecord(reply)
+                    && (phase == Phase.VERIFIED || phase == Phase.CONFIRMING_LEADERSHIP);
+            uncheckedReplyById.compute(sender.getId(), (_, _) -> !isIgnored && lacksRecord(reply) ? reply : null);
             advancePhase();
         }
     }
@@ -121,6 +124,9 @@ public final class LostStateDetector {
         survey = witnesses.surveyWitnesses(replyById -> {
             survey = context.loop().schedule(SURVEY_RETRY_DELAY_NANOS, this::startSurvey);
             uncheckedReplyById.putAll(replyById);
+            if (witnesses.hasMajorityOfRecords(replyById.values())) {
+                uncheckedReplyById.values().removeIf(witnesses::hasUnrelatedRecord);
+            }
             phase = Phase.COMPARING;
             compareRecords();
         });

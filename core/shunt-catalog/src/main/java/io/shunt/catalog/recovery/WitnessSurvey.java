@@ -21,6 +21,7 @@ import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,6 +51,7 @@ final class WitnessSurvey {
 
     private final NodeContext context;
     private final Topology clusterFile;
+    private final Set<String> excludedIds;
     private final Runnable onProgress;
 
     /** Each node with the address at which it was last asked. */
@@ -62,6 +64,7 @@ final class WitnessSurvey {
 
     private final Set<Long> revokedTokenIds = new HashSet<>();
     private final Map<String, Long> topologyChecksumById = new HashMap<>();
+    private final Map<String, List<Long>> catalogIdsByNodeId = new TreeMap<>();
     private final Set<HistoryHead> heads = new HashSet<>();
     private final NavigableMap<Long, Long> epochByGenerationNumber = new TreeMap<>();
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
@@ -78,8 +81,14 @@ final class WitnessSurvey {
     private int retryCount;
     private Cancellable timer;
 
-    /** {@code onProgress} runs at each retry, and when the last node has answered. */
-    WitnessSurvey(NodeContext context, Topology clusterFile, ClusterState logTopology, Runnable onProgress) {
+    /** {@code onProgress} runs at each retry, and when the last node has answered. {@code excludedIds} are neither asked nor waited for. */
+    WitnessSurvey(
+            NodeContext context,
+            Topology clusterFile,
+            ClusterState logTopology,
+            Set<String> excludedIds,
+            Runnable onProgress) {
+        this.excludedIds = excludedIds;
         this.context = context;
         this.clusterFile = clusterFile;
         this.onProgress = onProgress;
@@ -106,8 +115,27 @@ final class WitnessSurvey {
         return listWitnesses(clusterFile.getState(), summary.getTopology())
                 .map(Member::getId)
                 .distinct()
-                .filter(id -> !answeredIds.contains(id))
+                .filter(id -> !answeredIds.contains(id) && !excludedIds.contains(id))
                 .toList();
+    }
+
+    /** Returns the nodes with the record of another catalog than that of most witnesses of the cluster file, if those agree. */
+    Set<String> listUnrelatedIds() {
+        List<String> witnessIds =
+                listWitnesses(clusterFile.getState()).map(Member::getId).toList();
+        for (List<Long> catalogIds : new LinkedHashSet<>(catalogIdsByNodeId.values())) {
+            Set<String> unrelatedIds = catalogIdsByNodeId.entrySet().stream()
+                    .filter(entry -> Lineages.areUnrelated(entry.getValue(), catalogIds))
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+            long relatedCount = witnessIds.stream()
+                    .filter(id -> hasRecord(id) && !unrelatedIds.contains(id))
+                    .count();
+            if (2 * relatedCount > witnessIds.size()) {
+                return unrelatedIds;
+            }
+        }
+        return Set.of();
     }
 
     /** Returns the entry at whose address the node has answered, or null. */
@@ -244,6 +272,7 @@ final class WitnessSurvey {
     private void addRecord(String nodeId, WitnessRecord record) {
         if (record.hasTopology()) {
             idsWithRecord.add(nodeId);
+            catalogIdsByNodeId.put(nodeId, Lineages.listCatalogIds(record.getTopology()));
             heads.add(record.getHead());
             epochByGenerationNumber.merge(
                     record.getTopology().getGeneration().getNumber(),
@@ -280,6 +309,7 @@ final class WitnessSurvey {
         listWitnesses(summary.getTopology(), clusterFile.getState())
                 .forEach(member -> targetById.merge(
                         member.getId(), member, (recorded, configured) -> prefersFile ? configured : recorded));
+        targetById.keySet().removeAll(excludedIds);
         WitnessMessage fullRequest = request.hasSurveyRequest() ? addKnownTopology(request) : request;
         if (seedDeltaRequest != null && seedRetryCount++ == SEED_DELTA_RETRY_COUNT) {
             seedDeltaRequest = null;

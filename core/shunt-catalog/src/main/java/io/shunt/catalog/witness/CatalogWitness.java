@@ -252,6 +252,7 @@ public final class CatalogWitness implements Component {
                 .setId(request.getId())
                 .setEpoch(record.getTopology().getEpoch())
                 .setTopologyHash(topologyHash)
+                .addAllCatalogIds(Lineages.listCatalogIds(record.getTopology()))
                 .setTopologyGeneration(Generations.getGeneration(record.getTopology()));
         record.getTopology().getRevokedTokenIdsList().stream().findFirst().ifPresent(reply::setRevokedTokenId);
         if (lostRevocationId != 0) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
+import io.shunt.catalog.recovery.Lineages;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
@@ -21,6 +22,7 @@ import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessReply;
 import io.shunt.protocol.wire.WitnessRequest;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -117,6 +119,20 @@ public final class WitnessQuorum implements Component {
         WitnessRequest.Builder request = stateMachine.createWitnessRequest();
         request.setCommitted(Objects.requireNonNullElse(log.getCommittedPosition(), LogPositions.LOWEST));
         return startRound(new GrantRound(request, excludedId, _ -> onStored.run()));
+    }
+
+    /** Returns whether the witness has the record of another catalog, as on a machine from another cluster. */
+    public boolean hasUnrelatedRecord(WitnessReply reply) {
+        return Lineages.areUnrelated(reply.getCatalogIdsList(), Lineages.listCatalogIds(topology));
+    }
+
+    /** Returns whether {@code replies} show that most witnesses have a record of this catalog. */
+    public boolean hasMajorityOfRecords(Collection<WitnessReply> replies) {
+        return 2
+                        * replies.stream()
+                                .filter(reply -> reply.getEpoch() > 0 && !hasUnrelatedRecord(reply))
+                                .count()
+                > witnessById.size();
     }
 
     /** Says why a survey has not ended. */
@@ -326,7 +342,7 @@ public final class WitnessQuorum implements Component {
                 startNextPass();
             }
             latestReplyById.put(witnessId, reply);
-            if (reply.getEpoch() > 0) {
+            if (reply.getEpoch() > 0 && !hasUnrelatedRecord(reply)) {
                 // An empty witness is asked again, because it soon has the record of a running catalog.
                 replyById.put(witnessId, reply);
             }
