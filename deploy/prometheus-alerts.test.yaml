@@ -140,6 +140,15 @@ tests:
       - {eval_time: 32m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionsNotLogged"}', value: 1}]}
       - {eval_time: 45m, expr: *firing}
 
+  - name: Reads of records that keep failing open a ticket, and one failure does not
+    interval: 1m
+    input_series:
+      - {series: 'shunt_decision_feed_failures_total{node="coordinator-0"}', values: 0 1x40}
+      - {series: 'shunt_storage_refused_history_reads_total{node="intake-0"}', values: 0x15 1+1x25}
+    promql_expr_test:
+      - {eval_time: 14m, expr: *firing}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntDecisionReadsFailing"}', value: 1}]}
+
   - name: A consumer pages a quarter of the retention after it has stopped, although its coordinator has restarted
     interval: 1m
     input_series:

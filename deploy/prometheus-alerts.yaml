@@ -116,6 +116,16 @@ groups:
         annotations:
           summary: "The feed consumer {{ $labels.consumer }} is {{ $value | humanizeDuration }} behind. Its backlog expires with the retention."
 
+      # A consumer that has never got a page has no position.
+      - alert: ShuntDecisionReadsFailing
+        expr: >-
+          increase(shunt_decision_feed_failures_total[5m]) > 0
+          or increase(shunt_storage_refused_history_reads_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps failing reads of decision records, because replicas are down or overloaded."
+
       - alert: ShuntGroupsUnderReplicated
         expr: max(shunt_under_replicated_groups) > 0 and max(shunt_changing_groups) == 0
         for: 30m
