@@ -3,6 +3,7 @@ package io.shunt.cli.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shunt.api.DecisionPage;
+import io.shunt.cli.TextTable;
 import io.shunt.protocol.file.DurableFiles;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -47,7 +48,8 @@ final class StreamSink implements FeedSink {
 
     @Override
     public PageWrite encodePage(DecisionPage page) {
-        List<String> parts = FeedLines.encodeParts(page, lines -> new String(lines, UTF_8));
+        List<String> parts =
+                FeedLines.encodeParts(page, lines -> new String(TextTable.escapeForTerminal(lines), UTF_8));
         return () -> writeParts(parts, page.cursor());
     }
 
