@@ -262,7 +262,7 @@ class RuleChangeTest {
                         .setVersion(2)
                         .setAuthor("maria")
                         .setComment("weekly list")
-                        .setMatchingVersion(5)
+                        .setMatchingVersion(6)
                         .setRuleCount(19)
                         .setAddedCount(1)
                         .setModifiedCount(1)

@@ -66,6 +66,15 @@ final class AffixTrie {
         return node != null && node.endsEntry;
     }
 
+    /** Repeats {@link #skipEntry}, and returns the index of the first character after the last entry's gap. */
+    int skipEntries(NormalizedText name, int firstIndex, int limit) {
+        int index = firstIndex;
+        for (int gap; (gap = skipEntry(name, index, limit)) != index - step; ) {
+            index = gap + step;
+        }
+        return index;
+    }
+
     /**
      * Returns the index past the longest entry that extends from {@code firstIndex} at most to {@code limit}: that of a gap,
      * -1 or the length of {@code name}. Without an entry, it returns the index before {@code firstIndex}.

@@ -3,10 +3,19 @@ package io.shunt.rules;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A text in which each position has one or more choices. A choice is one code point, or {@code ss}. */
+/** A text in which each position has one or more choices. A choice is one code point, or two ASCII letters such as {@code ss}. */
 record Alternatives(List<List<String>> positions) {
     /** Bounds the characters in all combinations, whose number is exponential in the positions. */
     private static final int MAX_COMBINED_LENGTH = 8_192;
+
+    /** The base letters of the usual European letters outside ASCII. */
+    static final List<String> COMMON_LETTERS = List.of("a c e i l n o s u z ss".split(" "));
+
+    /** The base letters of all Latin letters. */
+    static final List<String> ALL_LETTERS =
+            List.of("a b c d e f g h i j k l m n o p q r s t u v w x y z ae oe ss th".split(" "));
+
+    private static final int MAX_WIDE_POSITION_COUNT = 2;
 
     static Alternatives of(String text) {
         List<List<String>> positions = new ArrayList<>(text.length());
@@ -28,9 +37,24 @@ record Alternatives(List<List<String>> positions) {
     boolean isEnumerable() {
         long length = positions.size();
         for (int index = 0; index < positions.size() && length <= MAX_COMBINED_LENGTH; index++) {
-            length *= positions.get(index).size();
+            length *= isWide(positions.get(index))
+                    ? COMMON_LETTERS.size()
+                    : positions.get(index).size();
         }
-        return length <= MAX_COMBINED_LENGTH;
+        return length <= MAX_COMBINED_LENGTH && countWidePositions() <= MAX_WIDE_POSITION_COUNT;
+    }
+
+    /** Returns whether listing the combinations takes less time than searching a lattice. */
+    boolean isCheap() {
+        return isEnumerable() && countWidePositions() < MAX_WIDE_POSITION_COUNT;
+    }
+
+    private long countWidePositions() {
+        return positions.stream().filter(Alternatives::isWide).count();
+    }
+
+    private static boolean isWide(List<String> choices) {
+        return choices.size() == ALL_LETTERS.size() && choices.equals(ALL_LETTERS);
     }
 
     List<String> listCombinations() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A single-byte encoding in which another system may have decoded UTF-8, so that {@code ö} became {@code Ã¶}. */
@@ -17,9 +18,33 @@ enum CodePage {
     ISO_8859_1("ISO-8859-1"),
     IBM_437("IBM437"),
     IBM_850("IBM850"),
-    MAC_ROMAN("x-MacRoman");
+    MAC_ROMAN("x-MacRoman"),
+    ISO_8859_2("ISO-8859-2", MatchingVersion.V6),
+    ISO_8859_3("ISO-8859-3", MatchingVersion.V6),
+    ISO_8859_4("ISO-8859-4", MatchingVersion.V6),
+    ISO_8859_7("ISO-8859-7", MatchingVersion.V6),
+    ISO_8859_9("ISO-8859-9", MatchingVersion.V6),
+    ISO_8859_13("ISO-8859-13", MatchingVersion.V6),
+    ISO_8859_15("ISO-8859-15", MatchingVersion.V6),
+    ISO_8859_16("ISO-8859-16", MatchingVersion.V6),
+    WINDOWS_1253("windows-1253", MatchingVersion.V6),
+    WINDOWS_1254("windows-1254", MatchingVersion.V6),
+    WINDOWS_1255("windows-1255", MatchingVersion.V6),
+    WINDOWS_1256("windows-1256", MatchingVersion.V6),
+    WINDOWS_1257("windows-1257", MatchingVersion.V6),
+    WINDOWS_1258("windows-1258", MatchingVersion.V6),
+    IBM_737("x-IBM737", MatchingVersion.V6),
+    IBM_775("IBM775", MatchingVersion.V6),
+    IBM_852("IBM852", MatchingVersion.V6),
+    IBM_857("IBM857", MatchingVersion.V6),
+    IBM_866("IBM866", MatchingVersion.V6),
+    KOI8_R("KOI8-R", MatchingVersion.V6),
+    KOI8_U("KOI8-U", MatchingVersion.V6),
+    MAC_CENTRAL_EUROPE("x-MacCentralEurope", MatchingVersion.V6),
+    MAC_CYRILLIC("x-MacCyrillic", MatchingVersion.V6);
 
     private static final int ASCII_END = 0x80;
+    private static final int CONTROLS_END = 0xA0;
     private static final int MIN_LEAD_BYTE = 0xC2;
     private static final int MAX_SEQUENCE_LENGTH = 4;
     private static final int STEPS_PER_POSITION = 6;
@@ -27,7 +52,7 @@ enum CodePage {
     /** For each length of a UTF-8 sequence, the lowest code point that needs it. */
     private static final int[] MIN_CODE_POINTS = {0, 0, 0x80, 0x800, 0x10000};
 
-    /** The character of each byte from {@link #ASCII_END}. An undefined byte has the control character of its value. */
+    /** The character of each byte from {@link #ASCII_END}. An undefined byte has the control character of its value, or else U+FFFD. */
     private final String characters;
 
     /** The byte of each character, as a string of ISO 8859-1. */
@@ -38,19 +63,41 @@ enum CodePage {
     @SuppressWarnings("ImmutableEnumChecker") // Only the constructor writes it.
     private final Map<Character, String> caselessBytes = new HashMap<>();
 
+    private final MatchingVersion firstVersion;
+
     CodePage(String charsetName) {
+        this(charsetName, MatchingVersion.V4);
+    }
+
+    CodePage(String charsetName, MatchingVersion firstVersion) {
+        this.firstVersion = firstVersion;
         var decoded = new StringBuilder();
         for (char value = ASCII_END; value <= 0xFF; value++) {
             char mapped = new String(new byte[] {(byte) value}, Charset.forName(charsetName)).charAt(0);
-            char character = mapped == '\uFFFD' ? value : mapped;
+            char character = mapped == '\uFFFD' && value < CONTROLS_END ? value : mapped;
             decoded.append(character);
-            exactBytes.put(character, String.valueOf(value));
-            for (char variant : new HashSet<>(
-                    List.of(mapped, character, Character.toLowerCase(character), Character.toUpperCase(character)))) {
-                caselessBytes.merge(variant, String.valueOf(value), String::concat);
+            if (character != '\uFFFD') {
+                exactBytes.put(character, String.valueOf(value));
+            }
+            if (character != '\uFFFD' || value < 0xC0) {
+                for (char variant : new HashSet<>(List.of(
+                        mapped, character, Character.toLowerCase(character), Character.toUpperCase(character)))) {
+                    caselessBytes.merge(variant, String.valueOf(value), String::concat);
+                }
             }
         }
         characters = decoded.toString();
+    }
+
+    static List<CodePage> listCodePages(MatchingVersion version) {
+        return Stream.of(values())
+                .filter(codePage -> version.isAtLeast(codePage.firstVersion))
+                .toList();
+    }
+
+    /** Sound Greek, Cyrillic or Arabic text has single words that are valid UTF-8 in the later code pages, so these repair all runs or none. */
+    private boolean needsAllRuns() {
+        return firstVersion.isAtLeast(MatchingVersion.V6);
     }
 
     /** {@code value} is from 0x80 to 0xFF. */
@@ -86,25 +133,28 @@ enum CodePage {
     /** Like {@link #repairText} for a text whose letter case may have changed since. Returns null if it repairs nothing. */
     @Nullable
     Alternatives repairIgnoringCase(String text, StepCounter steps) {
-        steps.addSteps(text.length());
+        steps.addSteps(needsAllRuns() ? 1 : text.length());
         return hasSequence(text, caselessBytes)
                 ? repairRuns(Alternatives.of(text).positions(), caselessBytes, steps)
                 : null;
     }
 
     /** Spares most text the allocation of its positions. */
-    private static boolean hasSequence(String text, Map<Character, String> bytesByCharacter) {
+    private boolean hasSequence(String text, Map<Character, String> bytesByCharacter) {
         for (int index = 1; index < text.length(); index++) {
             if (text.charAt(index) >= ASCII_END
                     && isContinuation(bytesByCharacter.getOrDefault(text.charAt(index), ""))
                     && isLead(bytesByCharacter.getOrDefault(text.charAt(index - 1), ""))) {
                 return true;
             }
+            if (text.charAt(index - 1) >= ASCII_END && needsAllRuns()) {
+                return false;
+            }
         }
         return false;
     }
 
-    private static @Nullable Alternatives repairRuns(
+    private @Nullable Alternatives repairRuns(
             List<List<String>> positions, Map<Character, String> bytesByCharacter, StepCounter steps) {
         steps.addSteps(STEPS_PER_POSITION * positions.size());
         List<List<String>> repairs = new ArrayList<>();
@@ -121,6 +171,8 @@ enum CodePage {
                 repairs.addAll(positions.subList(copiedEnd, start));
                 repairs.addAll(letters);
                 copiedEnd = end;
+            } else if (needsAllRuns() && start < end && end < positions.size()) {
+                return null;
             }
         }
         if (copiedEnd == 0) {

@@ -6,10 +6,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Lists what a text may have been before other systems escaped or misdecoded it, as "Decodings" in docs/matching-specification.md defines. */
 final class Decodings {
@@ -31,44 +35,90 @@ final class Decodings {
     /** An encoder replaces a letter, each byte of its UTF-8, or each byte of that after a misdecoding. */
     private static final int MAX_MARKS_PER_LETTER = 4;
 
-    /** The base letters of the usual European letters outside ASCII. */
-    private static final List<String> LOST_LETTERS = List.of("a", "c", "e", "i", "l", "n", "o", "s", "u", "z", "ss");
-
     /** The work of building the patterns with lost letters. */
     private static final int STEPS_PER_POSITION = 16;
 
-    private static final List<CodePage> CODE_PAGES = List.of(CodePage.values());
+    // Foreign text would match every name if each of its letters could be any letter. These limit the runs that can.
+    private static final int MAX_WIDE_RUN_LENGTH = 3;
+    private static final int MAX_LOST_COUNT_FOR_INITIALS = 2;
+    private static final int MAX_LOST_COUNT_FOR_WORDS = 8;
+
+    private static final Map<MatchingVersion, List<CodePage>> CODE_PAGES_BY_VERSION = Stream.of(
+                    MatchingVersion.values())
+            .collect(Collectors.toUnmodifiableMap(version -> version, CodePage::listCodePages));
 
     /**
-     * @param texts the decodings, and the combinations of each pattern that has few
+     * @param texts the decodings, and the combinations of each pattern that the caller lists
      * @param latticePatterns the other patterns
      */
-    record Guesses(Set<String> texts, List<Alternatives> latticePatterns) {}
+    record Guesses(Set<String> texts, List<Alternatives> latticePatterns) {
+        Guesses unite(Guesses other) {
+            Set<String> allTexts = new LinkedHashSet<>(texts);
+            allTexts.addAll(other.texts);
+            return new Guesses(
+                    allTexts,
+                    Stream.concat(latticePatterns.stream(), other.latticePatterns.stream())
+                            .toList());
+        }
+    }
 
     private Decodings() {}
 
     /** Returns {@code text}, followed by its other decodings. */
     static Set<String> listDecodings(String text, MatchingVersion version, StepCounter steps) {
-        if (!version.isAtLeast(MatchingVersion.V4) || !(Escapes.hasEscape(text) || CodePage.mayBeMisdecoded(text))) {
+        Set<String> decodings = listSourceDecodings(text, version, steps);
+        String unfolded = unfoldText(text, version);
+        if (!unfolded.equals(text)) {
+            decodings = new LinkedHashSet<>(decodings);
+            decodings.addAll(listSourceDecodings(unfolded, version, steps));
+        }
+        return decodings;
+    }
+
+    private static String unfoldText(String text, MatchingVersion version) {
+        return version.isAtLeast(MatchingVersion.V6) ? EmailFolding.unfoldText(text) : text;
+    }
+
+    private static Set<String> listSourceDecodings(String text, MatchingVersion version, StepCounter steps) {
+        boolean hasExactEncodings = version.isAtLeast(MatchingVersion.V6);
+        if (!version.isAtLeast(MatchingVersion.V4)
+                || !(Escapes.hasEscape(text)
+                        || CodePage.mayBeMisdecoded(text)
+                        || (hasExactEncodings && ExactEncodings.mayBeMisdecoded(text)))) {
             return Set.of(text);
         }
         String unescaped = Escapes.unescape(text, steps);
         Set<String> decodings = new LinkedHashSet<>(List.of(text, unescaped));
         if (CodePage.mayBeMisdecoded(unescaped)) {
-            CODE_PAGES.forEach(codePage -> addRepairs(codePage, unescaped, decodings, steps));
+            getCodePages(version).forEach(codePage -> addRepairs(codePage, unescaped, decodings, steps));
+        }
+        if (hasExactEncodings) {
+            ExactEncodings.addRepairs(unescaped, decodings, steps);
         }
         return decodings;
     }
 
+    private static List<CodePage> getCodePages(MatchingVersion version) {
+        return Objects.requireNonNull(CODE_PAGES_BY_VERSION.get(version));
+    }
+
     /** Like {@link #listDecodings}, and also guesses what a change of letter case or a replacement character has lost. */
-    static Guesses guessTexts(String text, MatchingVersion version, StepCounter steps) {
-        Set<String> decodings = listDecodings(text, version, steps);
+    static Guesses guessTexts(
+            String text, MatchingVersion version, Predicate<Alternatives> isListed, StepCounter steps) {
+        Guesses guesses = guessSourceTexts(text, version, isListed, steps);
+        String unfolded = unfoldText(text, version);
+        return unfolded.equals(text) ? guesses : guesses.unite(guessSourceTexts(unfolded, version, isListed, steps));
+    }
+
+    private static Guesses guessSourceTexts(
+            String text, MatchingVersion version, Predicate<Alternatives> isListed, StepCounter steps) {
+        Set<String> decodings = listSourceDecodings(text, version, steps);
         if (!version.isAtLeast(MatchingVersion.V4) || (decodings.size() == 1 && !hasLostMark(text))) {
             return new Guesses(decodings, List.of());
         }
         var guesses = new Guesses(new LinkedHashSet<>(decodings), new ArrayList<>());
-        for (Alternatives pattern : listPatterns(Escapes.unescape(text, steps), steps)) {
-            if (pattern.isEnumerable()) {
+        for (Alternatives pattern : listPatterns(Escapes.unescape(text, steps), version, steps)) {
+            if (isListed.test(pattern)) {
                 guesses.texts().addAll(pattern.listCombinations());
             } else {
                 guesses.latticePatterns().add(pattern);
@@ -78,10 +128,15 @@ final class Decodings {
     }
 
     /** Returns what a name may have been before the letter or escape inside which a label cut it, apart from its {@code guesses}. */
-    static Guesses guessCutTexts(String text, Guesses guesses, MatchingVersion version, StepCounter steps) {
+    static Guesses guessCutTexts(
+            String text,
+            Guesses guesses,
+            MatchingVersion version,
+            Predicate<Alternatives> isListed,
+            StepCounter steps) {
         String shortened = Escapes.removeCutEnd(text);
         boolean isShorter = shortened.length() < text.length();
-        Guesses shortenedGuesses = isShorter ? guessTexts(shortened, version, steps) : guesses;
+        Guesses shortenedGuesses = isShorter ? guessTexts(shortened, version, isListed, steps) : guesses;
         Set<String> texts = new LinkedHashSet<>();
         shortenedGuesses.texts().forEach(guess -> texts.add(removeCutLetter(guess, !guess.equals(shortened))));
         texts.removeAll(guesses.texts());
@@ -92,7 +147,7 @@ final class Decodings {
         return text.indexOf('?') >= 0 || text.indexOf('\uFFFD') >= 0;
     }
 
-    private static Set<Alternatives> listPatterns(String text, StepCounter steps) {
+    private static Set<Alternatives> listPatterns(String text, MatchingVersion version, StepCounter steps) {
         steps.addSteps(STEPS_PER_POSITION * text.length());
         Set<Alternatives> patterns = new LinkedHashSet<>();
         List<MatchResult> lostRuns =
@@ -101,7 +156,7 @@ final class Decodings {
         lostRuns.forEach(run -> Arrays.fill(markedCharacters, run.start(), run.end(), '\uFFFD'));
         String marked = new String(markedCharacters);
         for (String source : marked.equals(text) ? List.of(text) : List.of(text, marked)) {
-            for (CodePage codePage : CODE_PAGES) {
+            for (CodePage codePage : getCodePages(version)) {
                 Alternatives repairs = codePage.repairIgnoringCase(source, steps);
                 if (repairs != null) {
                     patterns.add(repairs);
@@ -110,7 +165,7 @@ final class Decodings {
             }
         }
         for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
-            addLostLetters(text, lostRuns, markCount, patterns);
+            addLostLetters(text, lostRuns, markCount, version, patterns);
         }
         return patterns;
     }
@@ -158,16 +213,45 @@ final class Decodings {
         decodings.add(codePage.repairText(repaired, steps));
     }
 
+    /** {@code run} stands for {@code runLength} of a pattern's {@code lostCount} lost letters. */
+    private static boolean mayBeAnyLetters(String text, MatchResult run, int runLength, int lostCount) {
+        int keptCount = 0;
+        for (int index = run.start() - 1; index >= 0 && Character.isLetter(text.charAt(index)); index--) {
+            keptCount++;
+        }
+        for (int index = run.end(); index < text.length() && Character.isLetter(text.charAt(index)); index++) {
+            keptCount++;
+        }
+        if (keptCount == 0) {
+            return runLength == 1 && lostCount <= MAX_LOST_COUNT_FOR_INITIALS;
+        }
+        return runLength <= MAX_WIDE_RUN_LENGTH
+                && (lostCount <= MAX_LOST_COUNT_FOR_WORDS || keptCount >= 2 * runLength);
+    }
+
     /** Adds the pattern with a lost letter for each {@code markCount} characters, in each lost run that they divide. */
     private static void addLostLetters(
-            String text, List<MatchResult> lostRuns, int markCount, Set<Alternatives> patterns) {
+            String text,
+            List<MatchResult> lostRuns,
+            int markCount,
+            MatchingVersion version,
+            Set<Alternatives> patterns) {
         List<List<String>> positions = new ArrayList<>();
+        int lostCount = lostRuns.stream()
+                .mapToInt(run -> run.end() - run.start())
+                .filter(length -> length % markCount == 0)
+                .map(length -> length / markCount)
+                .sum();
         int copiedEnd = 0;
         for (MatchResult run : lostRuns) {
             if ((run.end() - run.start()) % markCount == 0) {
                 positions.addAll(
                         Alternatives.of(text.substring(copiedEnd, run.start())).positions());
-                positions.addAll(Collections.nCopies((run.end() - run.start()) / markCount, LOST_LETTERS));
+                int letterCount = (run.end() - run.start()) / markCount;
+                boolean mayBeAnyLetter =
+                        version.isAtLeast(MatchingVersion.V6) && mayBeAnyLetters(text, run, letterCount, lostCount);
+                positions.addAll(Collections.nCopies(
+                        letterCount, mayBeAnyLetter ? Alternatives.ALL_LETTERS : Alternatives.COMMON_LETTERS));
                 copiedEnd = run.end();
             }
         }

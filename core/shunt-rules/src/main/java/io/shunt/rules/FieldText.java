@@ -1,5 +1,7 @@
 package io.shunt.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,14 @@ final class FieldText {
         @Nullable
         Lattice lattice;
 
+        /** Present if the lattice only rules phrases out, because it stands for guesses that are listed on demand. */
+        @Nullable
+        String unlistedText;
+
+        /** The forms of {@link #unlistedText} with all its guesses. */
+        @Nullable
+        Cache listedForms;
+
         Cache(NormalizedText[] readings, NormalizedText[] cutReadings, int textLength) {
             this.textLength = textLength;
             this.readings = cutReadings.length == 0
@@ -88,6 +99,23 @@ final class FieldText {
         return cache == null ? null : cache.lattice;
     }
 
+    /** Returns whether the phrase in a range of {@code phrases} matches the guesses of {@link #findLattice}. */
+    boolean matchesLattice(CharSequence phrases, int start, int end) {
+        Cache forms = requireNonNull(cache);
+        if (!requireNonNull(forms.lattice).matches(phrases, start, end)) {
+            return false;
+        }
+        if (forms.unlistedText == null) {
+            return true;
+        }
+        if (forms.listedForms == null) {
+            forms.listedForms = readText(forms.unlistedText, Alternatives::isEnumerable);
+        }
+        Lattice rest = forms.listedForms.lattice;
+        return searchReadings(forms.listedForms, phrases, start, end)
+                || (rest != null && rest.matches(phrases, start, end));
+    }
+
     /** Returns the form in which {@code except_party} compares the field. */
     String getExemptionName(ScanFields scan) {
         Cache forms = getCache(scan);
@@ -100,39 +128,65 @@ final class FieldText {
     /** Returns whether the phrase in a range of {@code phrases} occurs in a reading of the field. */
     boolean contains(ScanFields scan, CharSequence phrases, int start, int end) {
         if (scan.getEnd(fieldNumber) - scan.getStart(fieldNumber) < MIN_MEMOIZED_BYTE_COUNT) {
-            return searchReadings(scan, phrases, start, end);
+            return searchReadings(getCache(scan), phrases, start, end);
         }
         return getCache(scan)
                 .resultByPhrase
                 .computeIfAbsent(
                         phrases.subSequence(start, end).toString(),
-                        phrase -> searchReadings(scan, phrase, 0, phrase.length()));
+                        phrase -> searchReadings(getCache(scan), phrase, 0, phrase.length()));
     }
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            cache = readText(scan.getText(fieldNumber));
+            cache = readText(scan.getText(fieldNumber), Alternatives::isCheap);
         }
         return cache;
     }
 
-    private Cache readText(String text) {
-        if (Decodings.isPlainAscii(text)) {
+    /** The patterns that are not {@code isListed} form the lattice. */
+    private Cache readText(String text, Predicate<Alternatives> isListed) {
+        List<String> sources = listSources(text);
+        if (sources.size() == 1 && Decodings.isPlainAscii(text)) {
             return new Cache(addStrippedReadings(NormalizedText.createReadings(text)), NO_READINGS, text.length());
         }
-        Decodings.Guesses guesses = Decodings.guessTexts(text, version, steps);
         boolean mayBeCut = kind == Terms.PARTY
                 && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
                 && version.isAtLeast(MatchingVersion.V4);
-        Decodings.Guesses cutGuesses = mayBeCut ? Decodings.guessCutTexts(text, guesses, version, steps) : NO_GUESSES;
+        Decodings.Guesses guesses = Decodings.guessTexts(text, version, isListed, steps);
+        Decodings.Guesses cutGuesses =
+                mayBeCut ? Decodings.guessCutTexts(text, guesses, version, isListed, steps) : NO_GUESSES;
+        if (sources.size() > 1) {
+            guesses = guesses.unite(Decodings.guessTexts(sources.getLast(), version, isListed, steps));
+        }
         var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
         if (!guesses.latticePatterns().isEmpty()
                 || !cutGuesses.latticePatterns().isEmpty()) {
             List<Alternatives> patterns = new ArrayList<>(guesses.latticePatterns());
             patterns.addAll(cutGuesses.latticePatterns());
-            forms.lattice = new Lattice(patterns, kind, mayBeCut, steps);
+            boolean isFilter = patterns.stream().anyMatch(Alternatives::isEnumerable);
+            forms.lattice = new Lattice(patterns, kind, mayBeCut || isFilter, isFilter, steps);
+            forms.unlistedText = isFilter ? text : null;
         }
         return forms;
+    }
+
+    boolean mayBeTruncated(int byteCount) {
+        return kind == Terms.PARTY && byteCount >= NameScope.getMinTruncatedFieldLength(version);
+    }
+
+    boolean ignoresInitials() {
+        return kind == Terms.PARTY && version.isAtLeast(MatchingVersion.V6);
+    }
+
+    /** Returns {@code text} and, if it has initials that the version ignores, the text without them. */
+    private List<String> listSources(String text) {
+        if (!ignoresInitials()) {
+            return List.of(text);
+        }
+        String unescaped = Escapes.unescape(text, steps);
+        String shortened = MiddleInitials.removeInitials(unescaped);
+        return shortened.length() < unescaped.length() ? List.of(text, shortened) : List.of(text);
     }
 
     private NormalizedText[] readDecodings(Collection<String> decodings) {
@@ -188,18 +242,16 @@ final class FieldText {
                         .toArray(NormalizedText[]::new);
     }
 
-    private boolean searchReadings(ScanFields scan, CharSequence phrases, int start, int end) {
+    private boolean searchReadings(Cache forms, CharSequence phrases, int start, int end) {
         NameScope scope = NameScope.of(phrases.charAt(start));
-        if (scope == NameScope.TRUNCATED && getCache(scan).textLength < NameScope.MIN_TRUNCATED_FIELD_LENGTH) {
-            return false;
-        }
-        NormalizedText[] readings = getReadings(scan);
-        int readingCount = scope == NameScope.TRUNCATED ? readings.length : getCache(scan).cutReadingsStart;
+
+        NormalizedText[] readings = forms.readings;
+        int readingCount = scope == NameScope.TRUNCATED ? readings.length : forms.cutReadingsStart;
         for (int index = 0; index < readingCount; index++) {
             NormalizedText reading = readings[index];
             steps.addSteps(1 + reading.length() / 4 + reading.countCommas() * (end - start));
             if (kind == Terms.PARTY
-                    ? scope.matches(reading, phrases, start, end)
+                    ? scope.matches(reading, forms.textLength, phrases, start, end, version)
                     : reading.contains(phrases, start, end)) {
                 return true;
             }

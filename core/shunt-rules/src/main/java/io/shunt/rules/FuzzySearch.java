@@ -78,18 +78,28 @@ final class FuzzySearch {
     }
 
     /** Passes {@code phrase} once for each of its keys, whose index follows the marker as a control character. */
-    static void forEachEditedPhrase(String phrase, Consumer<String> action) {
+    static void forEachEditedPhrase(NameScope scope, String phrase, Consumer<String> action) {
         int length = NormalizedText.countLetters(phrase, 0, phrase.length());
         int keyCount = length <= MAX_SHORT_LENGTH ? length + 1 : PART_COUNT;
         for (char keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            action.accept(NameScope.EDITED.markPhrase(keyIndex + phrase));
+            action.accept(scope.markPhrase(keyIndex + phrase));
         }
+    }
+
+    /** Returns the {@link NameScope#UNSPACED} form of {@code phrase}, with a key that its unedited letters have. */
+    static String markUnspacedPhrase(String phrase) {
+        var letters = new StringBuilder();
+        phrase.chars()
+                .filter(character -> !NormalizedText.isGap((char) character))
+                .forEach(letter -> letters.append((char) letter));
+        char keyIndex = (char) (letters.length() <= MAX_SHORT_LENGTH ? letters.length() : 0);
+        return NameScope.UNSPACED.markPhrase(keyIndex + letters.toString());
     }
 
     /** Returns the key of a phrase, from the index after its marker. */
     static int computeKey(NameScope scope, CharSequence phrases, int start, int end) {
         int length = NormalizedText.countLetters(phrases, start, end);
-        if (scope == NameScope.SPLIT) {
+        if (scope == NameScope.SPLIT || scope == NameScope.WIDELY_SPLIT) {
             return computeKey(SPLIT_KIND, hashLetters(phrases, start, end, 0, 0), length);
         }
         int keyIndex = phrases.charAt(start);
@@ -172,12 +182,8 @@ final class FuzzySearch {
                     }
                 }
             }
-            if (first + 2 < tokenCount && foreignOffsets.get(foreignIndex) >= tokenOffsets.get(first + 1)) {
-                int middleStart = tokenOffsets.get(first + 1);
-                int middleEnd = tokenOffsets.get(first + 2);
-                int end = tokenOffsets.get(first + 3);
-                int length = middleStart - start + end - middleEnd;
-                probeKey(computeKey(SPLIT_KIND, getHash(start, middleStart, middleEnd, end), length), filter, keys);
+            if (foreignOffsets.get(foreignIndex) >= tokenOffsets.get(first + 1)) {
+                probeSplitNames(first, filter, keys);
             }
             if (probeCount >= PROBES_PER_REPORT) {
                 steps.addSteps(probeCount);
@@ -185,6 +191,22 @@ final class FuzzySearch {
             }
         }
         steps.addSteps(probeCount);
+    }
+
+    private void probeSplitNames(int first, KeyFilter filter, IntList keys) {
+        int start = tokenOffsets.get(first);
+        int innerStart = tokenOffsets.get(first + 1);
+        for (int last = first + 2;
+                last <= first + 1 + NameEdits.MAX_INNER_TOKEN_COUNT && last + 1 < tokenOffsets.size();
+                last++) {
+            int innerEnd = tokenOffsets.get(last);
+            int end = tokenOffsets.get(last + 1);
+            probeKey(
+                    computeKey(
+                            SPLIT_KIND, getHash(start, innerStart, innerEnd, end), innerStart - start + end - innerEnd),
+                    filter,
+                    keys);
+        }
     }
 
     private boolean startsLongPhrase(int start, int maxEnd, KeyFilter filter) {

@@ -57,6 +57,9 @@ final class HsCodes {
             if (version.isAtLeast(MatchingVersion.V4)) {
                 HsCodeSequence.addCodes(WrittenCodes.simplifyField(decoding), codes);
             }
+            if (version.isAtLeast(MatchingVersion.V6)) {
+                ShortHsCodes.addCodes(WrittenCodes.simplifyField(decoding), codes);
+            }
         }
         return codes;
     }

@@ -107,6 +107,10 @@ final class KeyFilter {
             addKey(scope.computeKey(phrases, start, end));
             if (scope == NameScope.TRUNCATED) {
                 hasLongName = true;
+                partyTrigrams.addPhrase(
+                        phrases,
+                        start,
+                        NameScope.skipLetters(phrases, start, end, NameScope.MIN_TRUNCATED_LETTER_COUNT));
             } else {
                 fuzzyPhrases.addPhrase(phrases, start, end);
                 FuzzySearch.forEachBlockKey(phrases, start, end, this::addPrefix);

@@ -72,6 +72,10 @@ final class Lattice {
     private final LatticeGraph graph;
     private final StepCounter steps;
     private final boolean isUnordered;
+
+    /** A reading with a comma is also stripped and inverted, which can join any two tokens, or end after any. */
+    private final boolean restartsAnywhere;
+
     private final Map<State, State> statesByNodes = new HashMap<>();
 
     /** The nodes at which a token can start. */
@@ -83,11 +87,16 @@ final class Lattice {
     private int cachedBytes;
     private int unreportedStepCount;
 
-    /** {@code kind} is that of the phrases. If {@code mayBeCut}, the patterns can match a {@link NameScope#TRUNCATED} phrase. */
-    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut, StepCounter steps) {
+    /**
+     * @param kind that of the phrases
+     * @param mayBeCut whether the patterns can match a {@link NameScope#TRUNCATED} phrase
+     * @param isFilter whether every phrase must match that matches a reading of a combination
+     */
+    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut, boolean isFilter, StepCounter steps) {
         this.steps = steps;
         graph = new LatticeGraph(patterns, mayBeCut, steps);
         isUnordered = kind == Terms.PARTY && graph.hasComma();
+        restartsAnywhere = isFilter && isUnordered;
         start = new State(graph.followEdges(graph.listAllNodes(), GAP));
         Arrays.fill(slotByLabel, -1);
         for (int index = 0; index < COMMON_LABELS.length(); index++) {
@@ -123,14 +132,16 @@ final class Lattice {
     boolean matches(CharSequence phrases, int markerStart, int end) {
         unreportedStepCount += STEPS_PER_PHRASE;
         reportSteps();
-        return switch (NameScope.of(phrases.charAt(markerStart))) {
+        NameScope scope = NameScope.of(phrases.charAt(markerStart));
+        return switch (scope) {
             case TOKENS -> hasRest(start, phrases, markerStart, end, isUnordered);
             case WHOLE_NAME -> hasRest(start, phrases, markerStart + 1, end, isUnordered);
-            case SPLIT -> hasRest(start, phrases, markerStart + 1, end, /* mayRestart= */ true);
+            case UNSPACED -> hasRest(start, phrases, markerStart + 2, end, /* mayRestart= */ false);
+            case SPLIT, WIDELY_SPLIT -> hasRest(start, phrases, markerStart + 1, end, /* mayRestart= */ true);
             case TRUNCATED -> hasTruncated(phrases, markerStart + 1, end);
-            case EDITED ->
+            case EDITED, EDITED_PERSON ->
                 !NameScope.isCopy(phrases, markerStart)
-                        && hasEdited(phrases.subSequence(markerStart + 2, end).toString());
+                        && hasEdited(phrases.subSequence(markerStart + 2, end).toString(), scope.getMinEditedLength());
         };
     }
 
@@ -148,21 +159,23 @@ final class Lattice {
         for (int index = phraseStart, letterCount = 0; index < end && !state.isDead(); index++) {
             state = consumeCharacter(state, phrases.charAt(index), /* mayRestart= */ false);
             letterCount += NormalizedText.isGap(phrases.charAt(index)) ? 0 : 1;
-            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT && graph.hasCutNode(state.nodes)) {
+            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT
+                    && !state.isDead()
+                    && (restartsAnywhere || graph.hasCutNode(state.nodes))) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean hasEdited(String phrase) {
+    private boolean hasEdited(String phrase, int minWordLength) {
         State state = start;
         int wordEnd = -1;
         boolean isEditable = false;
         for (int index = 0; !state.isDead(); index++) {
             if (index > wordEnd) {
                 wordEnd = NameEdits.findWordEnd(phrase, index);
-                isEditable = NameEdits.isEditable(phrase, index, wordEnd);
+                isEditable = NameEdits.isEditable(phrase, index, wordEnd, minWordLength);
             }
             if (isEditable && hasEditAt(state, phrase, index, wordEnd)) {
                 return true;
@@ -225,11 +238,14 @@ final class Lattice {
         if (state.isDead()) {
             return state;
         }
-        long[] nodes =
-                label == RESTART ? graph.uniteNodes(state.nodes, start.nodes) : graph.followEdges(state.nodes, label);
+        long[] nodes = label == RESTART ? state.nodes : graph.followEdges(state.nodes, label);
+        if (label == RESTART || (restartsAnywhere && graph.followEdges(nodes, GAP).length > 0)) {
+            nodes = graph.uniteNodes(nodes, start.nodes);
+        }
+        int stateBytes = STATE_OVERHEAD_BYTES + Long.BYTES * nodes.length;
         unreportedStepCount += STEPS_PER_STATE + (state.nodes.length + nodes.length) / 2;
         return statesByNodes.computeIfAbsent(new State(nodes), newState -> {
-            cachedBytes += STATE_OVERHEAD_BYTES + Long.BYTES * nodes.length;
+            cachedBytes += stateBytes;
             return newState;
         });
     }

@@ -76,6 +76,11 @@ public final class LegalForms {
             Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, LEADING_FORMS).flatMap(Set::stream),
             Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, TRAILING_FORMS).flatMap(Set::stream));
 
+    /** Also has each form with {@code co} for {@code company} and {@code ltd} for {@code limited}, as in "Joint Stock Co.". */
+    static final LegalForms WITH_SHORT_WORDS = new LegalForms(
+            addShortWords(Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, LEADING_FORMS)),
+            addShortWords(Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, TRAILING_FORMS)));
+
     /** Finds the starts of a label that may put an article or a title before a name. */
     static final LegalForms WITH_SALUTATIONS = new LegalForms(
             Stream.of(
@@ -94,6 +99,13 @@ public final class LegalForms {
     private LegalForms(Stream<String> leadingForms, Stream<String> trailingForms) {
         forwardTrie = new AffixTrie(leadingForms, AffixTrie.FORWARD);
         backwardTrie = new AffixTrie(trailingForms, AffixTrie.BACKWARD);
+    }
+
+    private static Stream<String> addShortWords(Stream<Set<String>> lists) {
+        return lists.flatMap(Set::stream)
+                .flatMap(form -> Stream.of(form, form.replace("company", "co")))
+                .flatMap(form -> Stream.of(form, form.replace("limited", "ltd")))
+                .distinct();
     }
 
     /** Returns the length of {@code name}, and each length that remains after removing trailing forms. */

@@ -13,9 +13,11 @@ public enum MatchingVersion {
     /** Adds decoded text, short and truncated names, and later HS headings. A hazard class is no UN number. */
     V4(4, ProtocolVersions.V0_5),
     /** Adds abbreviated words and transliterated umlauts of names. */
-    V5(5, ProtocolVersions.V0_5);
+    V5(5, ProtocolVersions.V0_5),
+    /** Adds lost zeros, further encodings and lost letters, titles, initials, forms of address and fuzzy orders of names. */
+    V6(6, ProtocolVersions.V0_6);
 
-    public static final MatchingVersion LATEST = V5;
+    public static final MatchingVersion LATEST = V6;
 
     private final int number;
 

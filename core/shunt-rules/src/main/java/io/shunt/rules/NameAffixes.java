@@ -43,7 +43,7 @@ final class NameAffixes {
         for (int sectionStart = start, sectionEnd; sectionStart < end; sectionStart = sectionEnd + 1) {
             sectionEnd = Math.min(end, name.findComma(sectionStart));
             int coreEnd = skipSuffixes(name, sectionStart, sectionEnd);
-            int coreStart = skipTitles(name, sectionStart, coreEnd);
+            int coreStart = TITLE_TRIE.skipEntries(name, sectionStart, coreEnd);
             hasAffix |= coreEnd - coreStart < sectionEnd - sectionStart;
             if (coreStart < coreEnd) {
                 sections.add(name.getPhrase(coreStart, coreEnd));
@@ -54,18 +54,6 @@ final class NameAffixes {
 
     /** Returns the end of a range without its suffixes, which is below {@code start} if it has nothing else. */
     static int skipSuffixes(NormalizedText name, int start, int end) {
-        int coreEnd = end;
-        for (int gap; (gap = SUFFIX_TRIE.skipEntry(name, coreEnd - 1, start - 1)) < coreEnd; ) {
-            coreEnd = gap;
-        }
-        return coreEnd;
-    }
-
-    private static int skipTitles(NormalizedText name, int start, int end) {
-        int coreStart = start;
-        for (int gap; (gap = TITLE_TRIE.skipEntry(name, coreStart, end)) >= coreStart; ) {
-            coreStart = gap + 1;
-        }
-        return coreStart;
+        return SUFFIX_TRIE.skipEntries(name, end - 1, start - 1) + 1;
     }
 }

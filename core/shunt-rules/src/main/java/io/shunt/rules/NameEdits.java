@@ -5,12 +5,18 @@ import java.util.stream.Stream;
 /** Compares a field with a misspelled name, as "Fuzzy names" in docs/matching-specification.md defines. */
 final class NameEdits {
     static final int MIN_WORD_LENGTH = 5;
+    static final int MIN_PERSONAL_WORD_LENGTH = 3;
+
+    /** The most middle names that a field may add. */
+    static final int MAX_INNER_TOKEN_COUNT = 2;
 
     private NameEdits() {}
 
-    static boolean hasEditableWord(String phrase) {
+    /** Returns whether {@code phrase} has an editable word of {@code minLength} to {@code maxLength} letters. */
+    static boolean hasEditableWord(String phrase, int minLength, int maxLength) {
         for (int start = 0; start < phrase.length(); start = findWordEnd(phrase, start) + 1) {
-            if (isEditable(phrase, start, findWordEnd(phrase, start))) {
+            int end = findWordEnd(phrase, start);
+            if (end - start <= maxLength && isEditable(phrase, start, end, minLength)) {
                 return true;
             }
         }
@@ -18,31 +24,48 @@ final class NameEdits {
     }
 
     /** Returns whether {@code phrase} occurs in {@code field} after one edit. */
-    static boolean containsEdited(NormalizedText field, String phrase) {
+    static boolean containsEdited(NormalizedText field, String phrase, int minWordLength) {
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
             if (sharesAnInitial(field, start, phrase)
                     && mayBeEdited(field, start, phrase)
-                    && isEdited(field, start, phrase)) {
+                    && isEdited(field, start, phrase, minWordLength)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Returns whether {@code field} has the two tokens of a phrase with one other between them. */
-    static boolean containsSplit(NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd) {
-        String[] words = phrases.subSequence(phraseStart, phraseEnd).toString().split(" ", -1);
+    /** Returns whether some consecutive tokens of {@code field} are {@code letters}. */
+    static boolean containsUnspaced(NormalizedText field, String letters) {
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
-            int firstEnd = field.findTokenEnd(start);
-            int middleEnd = firstEnd < field.length() ? field.findTokenEnd(firstEnd + 1) : firstEnd;
-            if (middleEnd < field.length()
-                    && field.getPhrase(start, firstEnd).equals(words[0])
-                    && field.getPhrase(middleEnd + 1, field.findTokenEnd(middleEnd + 1))
-                            .equals(words[1])) {
+            if (hasRest(field, start, letters, 0)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code field} has the two tokens of a phrase with 1 to {@code maxInnerCount} others between them. */
+    static boolean containsSplit(
+            NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd, int maxInnerCount) {
+        String[] words = phrases.subSequence(phraseStart, phraseEnd).toString().split(" ", -1);
+        for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
+            int end = field.findTokenEnd(start);
+            if (!isToken(field, start, words[0])) {
+                continue;
+            }
+            for (int count = 0; count < maxInnerCount && end < field.length(); count++) {
+                end = field.findTokenEnd(end + 1);
+                if (end < field.length() && isToken(field, end + 1, words[1])) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isToken(NormalizedText field, int start, String token) {
+        return field.findTokenEnd(start) == start + token.length() && hasRest(field, start, token, 0);
     }
 
     /** After one edit, one of the first two letters of the phrase is still one of the first two. */
@@ -84,11 +107,11 @@ final class NameEdits {
     }
 
     /** Tries the edits at each offset up to the first letter that differs, with the field's letter at that offset. */
-    private static boolean isEdited(NormalizedText field, int start, String phrase) {
+    private static boolean isEdited(NormalizedText field, int start, String phrase, int minWordLength) {
         int index = start;
         for (int wordStart = 0; wordStart < phrase.length(); wordStart = findWordEnd(phrase, wordStart) + 1) {
             int wordEnd = findWordEnd(phrase, wordStart);
-            boolean isEditable = isEditable(phrase, wordStart, wordEnd);
+            boolean isEditable = isEditable(phrase, wordStart, wordEnd, minWordLength);
             for (int offset = wordStart; offset <= wordEnd; offset++) {
                 String letter = index < field.length() ? String.valueOf(field.charAt(index)) : "";
                 if (isEditable
@@ -121,13 +144,13 @@ final class NameEdits {
         return edits.build();
     }
 
-    static boolean isEditable(String phrase, int start, int end) {
+    static boolean isEditable(String phrase, int start, int end, int minLength) {
         for (int index = start; index < end; index++) {
             if (Terms.isDigit(phrase.charAt(index)) || Character.isSurrogate(phrase.charAt(index))) {
                 return false;
             }
         }
-        return end - start >= MIN_WORD_LENGTH;
+        return end - start >= minLength;
     }
 
     static int findWordEnd(String phrase, int start) {

@@ -16,21 +16,34 @@ enum NameScope {
     /** The phrase with one edit is some consecutive tokens. One more gap character selects its key in {@link FuzzySearch}. */
     EDITED("$"),
     /** The phrase has two tokens, and the field has one more between them. */
-    SPLIT("&");
+    SPLIT("&"),
+    /** Like {@link #EDITED}, for a person's name, in which a shorter token may have the edit. */
+    EDITED_PERSON("("),
+    /** Like {@link #SPLIT}, with one or two tokens between them. */
+    WIDELY_SPLIT("*"),
+    /** The phrase has no gap, and is the letters of some consecutive tokens. One more gap character selects its key. */
+    UNSPACED("%");
 
     /** A label cuts a name to 30 or more characters, and may then lose a trailing space. */
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
 
+    /** From matching version 6, a field of this length counts as truncated if it ends inside a word of the name. */
+    private static final int MIN_CUT_WORD_FIELD_LENGTH = 20;
+
     /** A truncated field has at least this many letters and digits of the name. */
     static final int MIN_TRUNCATED_LETTER_COUNT = 16;
 
-    /** A name with fewer letters and digits fits on a label. */
+    /** Before matching version 6, only a name with this many letters and digits counts as too long for a label. */
     static final int MIN_LONG_NAME_LETTER_COUNT = 24;
 
     private final String marker;
 
     NameScope(String marker) {
         this.marker = marker;
+    }
+
+    static int getMinTruncatedFieldLength(MatchingVersion version) {
+        return version.isAtLeast(MatchingVersion.V6) ? MIN_CUT_WORD_FIELD_LENGTH : MIN_TRUNCATED_FIELD_LENGTH;
     }
 
     /** Returns the scope of a phrase that starts with {@code firstCharacter}. */
@@ -40,6 +53,9 @@ enum NameScope {
             case '#' -> TRUNCATED;
             case '$' -> EDITED;
             case '&' -> SPLIT;
+            case '(' -> EDITED_PERSON;
+            case '*' -> WIDELY_SPLIT;
+            case '%' -> UNSPACED;
             default -> TOKENS;
         };
     }
@@ -51,12 +67,17 @@ enum NameScope {
 
     /** Returns whether a marked phrase differs from another of its rule only in the index of its key. */
     static boolean isCopy(CharSequence phrases, int markerStart) {
-        return of(phrases.charAt(markerStart)) == EDITED && phrases.charAt(markerStart + 1) != 0;
+        return of(phrases.charAt(markerStart)).getMinEditedLength() < Integer.MAX_VALUE
+                && phrases.charAt(markerStart + 1) != 0;
     }
 
     /** Returns the fewest letters of a token that may have an edit. */
     int getMinEditedLength() {
-        return this == EDITED ? NameEdits.MIN_WORD_LENGTH : Integer.MAX_VALUE;
+        return switch (this) {
+            case EDITED -> NameEdits.MIN_WORD_LENGTH;
+            case EDITED_PERSON -> NameEdits.MIN_PERSONAL_WORD_LENGTH;
+            default -> Integer.MAX_VALUE;
+        };
     }
 
     int computeKey(CharSequence phrases, int markerStart, int end) {
@@ -69,39 +90,79 @@ enum NameScope {
         return this == TOKENS ? phrase : marker + phrase;
     }
 
-    /** Returns whether the marked phrase in a range of {@code phrases} matches a reading of a field. */
-    boolean matches(NormalizedText field, CharSequence phrases, int markerStart, int end) {
+    /** Returns whether the marked phrase in a range of {@code phrases} matches a reading of a field of {@code fieldLength} characters. */
+    boolean matches(
+            NormalizedText field,
+            int fieldLength,
+            CharSequence phrases,
+            int markerStart,
+            int end,
+            MatchingVersion version) {
         int start = markerStart + marker.length();
         return switch (this) {
             case TOKENS -> field.contains(phrases, start, end) || field.containsInverted(phrases, start, end);
             case WHOLE_NAME ->
-                (field.contains(phrases, start, end) && isWholeName(field, phrases, start, end))
-                        || (field.containsInverted(phrases, start, end)
-                                && field.countLetters(0) == NormalizedText.countLetters(phrases, start, end));
-            case EDITED, SPLIT -> {
+                (field.contains(phrases, start, end) || field.containsInverted(phrases, start, end))
+                        && (isWholeName(field, LegalForms.ALL, phrases, start, end)
+                                || (version.isAtLeast(MatchingVersion.V6)
+                                        && field.getAddressees().stream()
+                                                .anyMatch(name -> isWholeName(
+                                                        name, LegalForms.WITH_SHORT_WORDS, phrases, start, end))));
+            case EDITED, EDITED_PERSON, SPLIT, WIDELY_SPLIT, UNSPACED -> {
                 NormalizedText inversion = field.findInversion();
                 yield isFuzzyMatch(field, phrases, start, end)
                         || (inversion != null && isFuzzyMatch(inversion, phrases, start, end));
             }
             case TRUNCATED ->
-                field.length() > 0
+                fieldLength >= getMinTruncatedFieldLength(version)
+                        && field.length() > 0
                         && field.containsStartOf(phrases, start, end)
                         && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
-                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);
+                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT
+                                        && (fieldLength >= MIN_TRUNCATED_FIELD_LENGTH
+                                                || isInsideWord(phrases, start, end, field.countLetters(index))));
         };
     }
 
-    private boolean isFuzzyMatch(NormalizedText field, CharSequence phrases, int start, int end) {
-        return this == SPLIT
-                ? NameEdits.containsSplit(field, phrases, start, end)
-                : NameEdits.containsEdited(
-                        field, phrases.subSequence(start + 1, end).toString());
+    /** Returns the index after the first {@code letterCount} letters of a phrase, or {@code end} if it has fewer. */
+    static int skipLetters(CharSequence phrases, int start, int end, int letterCount) {
+        int index = start;
+        for (int count = 0; index < end && count < letterCount; index++) {
+            count += NormalizedText.isGap(phrases.charAt(index)) ? 0 : 1;
+        }
+        return index;
     }
 
-    private static boolean isWholeName(NormalizedText field, CharSequence phrases, int start, int end) {
-        BitSet ends = LegalForms.ALL.findEnds(field);
-        return LegalForms.ALL.findStarts(field, field.length()).stream()
+    private static boolean isInsideWord(CharSequence phrases, int start, int end, int letterCount) {
+        int index = skipLetters(phrases, start, end, letterCount);
+        return index < end && !NormalizedText.isGap(phrases.charAt(index));
+    }
+
+    private boolean isFuzzyMatch(NormalizedText field, CharSequence phrases, int start, int end) {
+        return switch (this) {
+            case SPLIT -> NameEdits.containsSplit(field, phrases, start, end, /* maxInnerCount= */ 1);
+            case WIDELY_SPLIT -> NameEdits.containsSplit(field, phrases, start, end, NameEdits.MAX_INNER_TOKEN_COUNT);
+            case UNSPACED ->
+                NameEdits.containsUnspaced(
+                        field, phrases.subSequence(start + 1, end).toString());
+            default ->
+                NameEdits.containsEdited(
+                        field, phrases.subSequence(start + 1, end).toString(), getMinEditedLength());
+        };
+    }
+
+    private static boolean isWholeName(
+            NormalizedText field, LegalForms forms, CharSequence phrases, int start, int end) {
+        if (field.countLetters(0) == NormalizedText.countLetters(phrases, start, end)
+                && field.containsInverted(phrases, start, end)) {
+            return true;
+        }
+        if (!field.contains(phrases, start, end)) {
+            return false;
+        }
+        BitSet ends = forms.findEnds(field);
+        return forms.findStarts(field, field.length()).stream()
                 .anyMatch(index -> ends.get(field.findMatchEnd(index, phrases, start, end)));
     }
 }

@@ -47,11 +47,14 @@ final class NormalizedText {
     /** The indexes of the gaps that have a comma, or null if there is none. */
     private @Nullable BitSet commaIndexes;
 
-    /** The length of the text before the first {@code &}. */
-    private int ampersandIndex = Integer.MAX_VALUE;
+    /** The length of the text before each {@code &}, or null if there is none. */
+    private @Nullable BitSet ampersandIndexes;
 
     /** Computed on first use. */
     private @Nullable NormalizedText inversion;
+
+    /** Computed on first use. */
+    private @Nullable List<NormalizedText> addressees;
 
     private boolean readingsDiffer;
     private boolean hasCaselessLetter;
@@ -92,6 +95,20 @@ final class NormalizedText {
         for (int index = 0; index < folded.length(); index++) {
             append(folded.charAt(index));
         }
+    }
+
+    /** Returns the tokens of a range, whose gaps keep their kinds. */
+    NormalizedText copyRange(int start, int end) {
+        var copy = new NormalizedText("");
+        copy.characters = Arrays.copyOfRange(characters, start, end);
+        copy.length = end - start;
+        copy.commaIndexes = commaIndexes == null ? null : commaIndexes.get(start, end);
+        if (ampersandIndexes != null
+                && !ampersandIndexes.get(Math.max(0, start - 1), end).isEmpty()) {
+            copy.ampersandIndexes = ampersandIndexes.get(start, end);
+            copy.ampersandIndexes.set(0, ampersandIndexes.get(start) || ampersandIndexes.get(Math.max(0, start - 1)));
+        }
+        return copy;
     }
 
     /** Returns {@code phrases} with a hard gap and a comma between each two. */
@@ -151,7 +168,8 @@ final class NormalizedText {
     /** Returns the length of the text before the first {@code &} or token {@code and}. */
     int findConjunction() {
         Matcher and = AND_TOKEN.matcher(toString());
-        return Math.min(ampersandIndex, and.find() ? and.start() : length);
+        return Math.min(
+                ampersandIndexes == null ? length : ampersandIndexes.nextSetBit(0), and.find() ? and.start() : length);
     }
 
     /** Returns whether the phrase in a range of {@code phrases} occurs as consecutive whole tokens. */
@@ -252,6 +270,13 @@ final class NormalizedText {
         return inversion;
     }
 
+    List<NormalizedText> getAddressees() {
+        if (addressees == null) {
+            addressees = Addressing.listAddressees(this);
+        }
+        return addressees;
+    }
+
     private int comparePhrase(int start, CharSequence phrases, int phraseStart, int phraseEnd, int resultAtTextEnd) {
         if (!isTokenStart(start)) {
             return NO_MATCH;
@@ -282,7 +307,8 @@ final class NormalizedText {
         if (!folded.plain().equals(folded.visual())) {
             readingsDiffer = true;
             if (folded.visual().equals(CharacterFolding.AMPERSAND.visual())) {
-                ampersandIndex = Math.min(ampersandIndex, length);
+                ampersandIndexes = Objects.requireNonNullElseGet(ampersandIndexes, BitSet::new);
+                ampersandIndexes.set(length);
             }
         }
         String reading = isVisual ? folded.visual() : folded.plain();
@@ -341,7 +367,7 @@ final class NormalizedText {
         return other instanceof NormalizedText text
                 && Arrays.equals(characters, 0, length, text.characters, 0, text.length)
                 && Objects.equals(commaIndexes, text.commaIndexes)
-                && ampersandIndex == text.ampersandIndex;
+                && Objects.equals(ampersandIndexes, text.ampersandIndexes);
     }
 
     @Override

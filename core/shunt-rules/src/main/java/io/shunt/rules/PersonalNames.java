@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Finds the shorter and longer forms of a person's name, as "Fuzzy names" in docs/matching-specification.md defines. */
 final class PersonalNames {
@@ -24,10 +25,15 @@ final class PersonalNames {
 
     private static final int MAX_WORD_COUNT = 6;
 
+    /** A shorter name is too close to others for an edit in a short word. */
+    private static final int MIN_EDITED_LETTER_COUNT = 9;
+
+    private static final int MIN_FAMILY_NAME_LENGTH = 5;
+
     private PersonalNames() {}
 
     /** Passes each form as a marked phrase, if {@code name} may be a person's. */
-    static void forEachShortForm(NormalizedText name, Consumer<String> action) {
+    static void forEachShortForm(NormalizedText name, MatchingVersion version, Consumer<String> action) {
         int comma = name.findComma(0);
         List<String> words = splitWords(name, 0, name.length());
         if (words.size() > MAX_WORD_COUNT
@@ -38,12 +44,12 @@ final class PersonalNames {
             return;
         }
         if (comma == name.length()) {
-            addForms(words, action);
+            addForms(words, version, action);
             return;
         }
         List<String> familyName = splitWords(name, 0, comma);
         List<String> givenNames = splitWords(name, comma + 1, name.findComma(comma + 1));
-        addForms(concatenate(givenNames, familyName), action);
+        addForms(concatenate(givenNames, familyName), version, action);
         for (List<String> given : List.of(givenNames, givenNames.subList(0, 1))) {
             for (List<String> family : List.of(familyName, familyName.subList(0, Math.max(1, familyName.size() - 1)))) {
                 if (!PARTICLES.contains(family.getLast()) && !PARTICLES.contains(given.getLast())) {
@@ -55,11 +61,17 @@ final class PersonalNames {
     }
 
     /** {@code words} start with the given name. */
-    private static void addForms(List<String> words, Consumer<String> action) {
+    private static void addForms(List<String> words, MatchingVersion version, Consumer<String> action) {
         int count = words.size();
-        if (count == 2
-                && String.join("", words).chars().noneMatch(character -> NormalizedText.isGap((char) character))) {
-            action.accept(NameScope.SPLIT.markPhrase(String.join(" ", words)));
+        if (count > 1 && version.isAtLeast(MatchingVersion.V6)) {
+            addOtherOrders(words, action);
+            addInitials(words, action);
+            addEdits(String.join(" ", words), action);
+            if (words.subList(1, count - 1).stream().allMatch(PersonalNames::hasOnlyInitials)) {
+                addSplitName(NameScope.WIDELY_SPLIT, words, action);
+            }
+        } else if (count == 2) {
+            addSplitName(NameScope.SPLIT, words, action);
         }
         for (int index = 1; index < count - 1; index++) {
             List<String> head = words.subList(0, index);
@@ -75,6 +87,63 @@ final class PersonalNames {
                 action.accept(NameScope.WHOLE_NAME.markPhrase(words.getFirst() + " " + words.get(count - 2)));
             }
         }
+    }
+
+    private static void addSplitName(NameScope scope, List<String> words, Consumer<String> action) {
+        if (Stream.of(words.getFirst(), words.getLast())
+                .allMatch(word -> NameEdits.findWordEnd(word, 0) == word.length())) {
+            action.accept(scope.markPhrase(words.getFirst() + " " + words.getLast()));
+        }
+    }
+
+    /** Neither a list nor a label need mark a family name that comes first. */
+    private static void addOtherOrders(List<String> words, Consumer<String> action) {
+        int count = words.size();
+        for (int index = 1; index < count; index++) {
+            if (!PARTICLES.contains(words.get(index - 1))) {
+                action.accept(String.join(" ", concatenate(words.subList(index, count), words.subList(0, index))));
+            }
+        }
+        if (count > 2 && Collections.disjoint(words, PARTICLES)) {
+            action.accept(words.getLast() + " " + words.getFirst());
+            action.accept(NameScope.WHOLE_NAME.markPhrase(words.get(1) + " " + words.getFirst()));
+        }
+    }
+
+    private static void addInitials(List<String> words, Consumer<String> action) {
+        int last = words.size() - 1;
+        for (int index = 1; index < last; index++) {
+            action.accept(String.join(" ", abbreviateWords(words, index, index + 1)));
+            action.accept(String.join(" ", abbreviateWords(words, 1, index + 1)));
+        }
+        // Initials and one word say little, so they must be the whole field.
+        if (NormalizedText.countLetters(words.getLast(), 0, words.getLast().length()) >= MIN_FAMILY_NAME_LENGTH) {
+            for (int initialCount : List.of(1, last)) {
+                String initials =
+                        String.join(" ", abbreviateWords(words, 0, last).subList(0, initialCount));
+                action.accept(NameScope.WHOLE_NAME.markPhrase(initials + " " + words.getLast()));
+                action.accept(NameScope.WHOLE_NAME.markPhrase(words.getLast() + " " + initials));
+            }
+        }
+    }
+
+    private static void addEdits(String phrase, Consumer<String> action) {
+        if (NormalizedText.countLetters(phrase, 0, phrase.length()) >= MIN_EDITED_LETTER_COUNT
+                && NameEdits.hasEditableWord(
+                        phrase, NameEdits.MIN_PERSONAL_WORD_LENGTH, NameEdits.MIN_WORD_LENGTH - 1)) {
+            FuzzySearch.forEachEditedPhrase(NameScope.EDITED_PERSON, phrase, action);
+        }
+    }
+
+    /** Returns {@code words} with an initial for each from {@code start} to {@code end}. */
+    private static List<String> abbreviateWords(List<String> words, int start, int end) {
+        List<String> abbreviated = new ArrayList<>(words);
+        abbreviated.subList(start, end).replaceAll(word -> Character.toString(word.codePointAt(0)));
+        return abbreviated;
+    }
+
+    private static boolean hasOnlyInitials(String word) {
+        return word.length() == 2 * NormalizedText.countLetters(word, 0, word.length()) - 1;
     }
 
     /** A word can have soft gaps, as in {@code al-Rashid}. */

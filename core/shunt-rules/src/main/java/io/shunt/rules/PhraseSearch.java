@@ -79,17 +79,31 @@ final class PhraseSearch {
     private int addField(ScanFields scan, FieldText field, KeyFilter filter) {
         int start = scan.getStart(field.fieldNumber);
         int end = scan.getEnd(field.fieldNumber);
-        mayBeTruncated = mayBeTruncated(field.kind, end - start, filter);
-        if ((mayBeTruncated || filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end))
-                && !addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)
-                && !addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys)) {
+        mayBeTruncated = filter.hasLongName() && field.mayBeTruncated(end - start);
+        if (!filter.getTrigrams(field.kind).mayOccur(scan.getBytes(), start, end)) {
+            return tokenCount;
+        }
+        int firstToken = tokenCount;
+        boolean isAscii = addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys);
+        if (!(isAscii || addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys))
+                || (field.ignoresInitials() && mayHaveInitial(firstToken, isAscii && end - start <= WINDOW_LENGTH))) {
             addReadings(scan, field, filter);
         }
         return tokenCount;
     }
 
-    static boolean mayBeTruncated(int kind, int byteCount, KeyFilter filter) {
-        return byteCount >= NameScope.MIN_TRUNCATED_FIELD_LENGTH && kind == Terms.PARTY && filter.hasLongName();
+    /** If {@code hasExactTokens}, the stored tokens from {@code firstToken} are the words that {@link MiddleInitials} sees. */
+    private boolean mayHaveInitial(int firstToken, boolean hasExactTokens) {
+        for (int token = firstToken; token < tokenCount; token++) {
+            if ((tokens[2 * token + 1] & LENGTH_MASK) == 1
+                    && (!hasExactTokens
+                            || (token > firstToken
+                                    && token + 1 < tokenCount
+                                    && (tokens[2 * token + 3] & LENGTH_MASK) > 1))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Like {@link #addAsciiText}, but also takes two-byte characters that read as one ASCII character, such as "é". */

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Expands the items of {@code party} and {@code keyword} to the phrases that a scan's text is searched for. */
 final class Phrases {
@@ -17,6 +18,9 @@ final class Phrases {
     private static final int PHRASE_OVERHEAD_BYTES = 24;
 
     private static final int MAX_COMPARED_PHRASE_COUNT = 16;
+
+    /** A shorter name and its legal form, without a space, are often another word: "Tere SA" is not "Teresa". */
+    private static final int MIN_JOINED_CORE_LENGTH = 5;
 
     /** The current item's phrases after the first {@link #MAX_COMPARED_PHRASE_COUNT}. */
     private final Set<String> furtherPhrases = new HashSet<>();
@@ -101,8 +105,15 @@ final class Phrases {
     /** A legal form is not edited, because the name matches without it. It would also give many names the same key. */
     private void addVariant(String phrase, boolean isWithinCore) {
         addVariant(phrase);
-        if (isWithinCore && isFuzzy && NameEdits.hasEditableWord(phrase)) {
-            FuzzySearch.forEachEditedPhrase(phrase, this::addPhrase);
+        if (!isWithinCore || !isFuzzy) {
+            return;
+        }
+        if (NameEdits.hasEditableWord(phrase, NameEdits.MIN_WORD_LENGTH, Integer.MAX_VALUE)) {
+            FuzzySearch.forEachEditedPhrase(NameScope.EDITED, phrase, this::addPhrase);
+        }
+        if (version.isAtLeast(MatchingVersion.V6)
+                && NormalizedText.countLetters(phrase, 0, phrase.length()) >= NameEdits.MIN_WORD_LENGTH) {
+            addPhrase(FuzzySearch.markUnspacedPhrase(phrase));
         }
     }
 
@@ -150,11 +161,30 @@ final class Phrases {
         isFuzzy = match == NameMatch.FUZZY && scope == NameScope.TOKENS;
         addPartySpellings(name);
         isFuzzy = false;
+        if (version.isAtLeast(MatchingVersion.V6) && scope == NameScope.TOKENS) {
+            addSparseCuts(name);
+        }
         if (version.isAtLeast(MatchingVersion.V5)) {
-            for (String variant : WordVariants.listVariants(name)) {
+            for (String variant : WordVariants.listVariants(name, version)) {
                 if (!isTooLarge()) {
                     addPartySpellings(variant);
                 }
+            }
+        }
+    }
+
+    /** Adds each start of {@code name} that fills a label, but has too few letters for {@link NameScope#TRUNCATED}. */
+    private void addSparseCuts(String name) {
+        int letterCount = 0;
+        for (int length = 1; length < name.length(); length++) {
+            letterCount += Character.isLetterOrDigit(name.charAt(length - 1)) ? 1 : 0;
+            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT) {
+                return;
+            }
+            if (length >= NameScope.MIN_TRUNCATED_FIELD_LENGTH && letterCount > 0 && !isTooLarge()) {
+                Stream.of(NormalizedText.createReadings(name.substring(0, length)))
+                        .filter(reading -> reading.length() > 0)
+                        .forEach(reading -> addPhrase(NameScope.WHOLE_NAME.markPhrase(reading.toString())));
             }
         }
     }
@@ -182,10 +212,9 @@ final class Phrases {
         }
         for (NormalizedText reading : NormalizedText.createReadings(item)) {
             if (reading.length() > 0 && field == RuleField.PARTY) {
-                addName(reading);
-                addLongName(reading);
-                if (isFuzzy) {
-                    PersonalNames.forEachShortForm(reading, this::addPhrase);
+                addNameReading(reading);
+                if (version.isAtLeast(MatchingVersion.V6)) {
+                    Addressing.listBareNames(reading).forEach(this::addBareName);
                 }
             } else if (reading.length() > 0) {
                 addPhrase(reading.toString());
@@ -193,11 +222,43 @@ final class Phrases {
         }
     }
 
+    private void addNameReading(NormalizedText reading) {
+        addName(reading);
+        addLongName(reading);
+        if (isFuzzy) {
+            PersonalNames.forEachShortForm(reading, version, this::addPhrase);
+        }
+    }
+
+    /** What looks like a title can be initials: "MS General Trading" does not ban every "General Trading". */
+    private void addBareName(NormalizedText name) {
+        String core = LegalForms.ALL.getCore(name);
+        if (core.length() < 2 || LegalForms.ALL.isForm(core)) {
+            return;
+        }
+        NameScope itemScope = scope;
+        boolean isItemFuzzy = isFuzzy;
+        List<String> words = List.of(core.split(" ", -1));
+        if (words.size() == 1
+                || words.stream()
+                        .allMatch(word ->
+                                PersonalNames.ORGANIZATION_WORDS.contains(word) || WordVariants.isCommonWord(word))) {
+            scope = NameScope.WHOLE_NAME;
+            isFuzzy = false;
+        }
+        addNameReading(name);
+        scope = itemScope;
+        isFuzzy = isItemFuzzy;
+    }
+
     /** Adds the orders in which a label that is too short for the name may start it. */
     private void addLongName(NormalizedText name) {
+        int minLetterCount = version.isAtLeast(MatchingVersion.V6)
+                ? NameScope.MIN_TRUNCATED_LETTER_COUNT + 1
+                : NameScope.MIN_LONG_NAME_LETTER_COUNT;
         if (!version.isAtLeast(MatchingVersion.V4)
                 || scope != NameScope.TOKENS
-                || name.countLetters(0) < NameScope.MIN_LONG_NAME_LETTER_COUNT) {
+                || name.countLetters(0) < minLetterCount) {
             return;
         }
         int coreEnd = LegalForms.ALL.findEnds(name).nextSetBit(0);
@@ -246,6 +307,15 @@ final class Phrases {
                 break;
             }
         }
+        int formEnd = ends.nextSetBit(coreEnd + 1);
+        boolean isJoined = version.isAtLeast(MatchingVersion.V6)
+                && formEnd > 0
+                && name.countLetters(coreStart) - name.countLetters(coreEnd) >= MIN_JOINED_CORE_LENGTH;
+        if (isJoined) {
+            addVariant(name.getPhrase(coreStart, coreEnd)
+                    + NormalizedText.SOFT_GAP
+                    + name.getPhrase(coreEnd + 1, formEnd));
+        }
         // What looks like a legal form can belong to a person's name, which is then inverted whole: "KIM, Se Hun".
         boolean hasLegalForm = coreEnd - coreStart < name.length();
         if (name.findComma(coreStart) < coreEnd) {
@@ -253,7 +323,9 @@ final class Phrases {
             if (hasLegalForm) {
                 addVariant(name.invertName(0, name.length()));
             }
-        } else if (hasLegalForm && name.findComma(0) == name.length()) {
+        } else if (hasLegalForm
+                && name.findComma(0) == name.length()
+                && !(isJoined && formEnd - coreStart == name.length())) {
             addVariant(name.toString());
         }
         addVariantsWithoutAffixes(name, coreStart, coreEnd, /* isWithinCore= */ true);

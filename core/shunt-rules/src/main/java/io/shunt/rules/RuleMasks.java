@@ -224,7 +224,7 @@ final class RuleMasks {
     /** There are so many codes that a regular one is parsed faster than it is looked up. */
     private long getHsCodeMask(byte[] bytes, int start, int end) {
         hsTerms.truncate(0);
-        if (!ScanTerms.tryAddHsCode(bytes, start, end, hsTerms) || hsTerms.size() == 0) {
+        if (!ScanTerms.tryAddHsCode(bytes, start, end, version, hsTerms) || hsTerms.size() == 0) {
             return lookUpMask(HS_CODE_FIELD_NUMBER, bytes, start, end);
         }
         return computeTermMask(Terms.HS_PREFIX, hsTerms);
@@ -236,8 +236,7 @@ final class RuleMasks {
         if (start == end || bytes[start] <= ' ' || (kind == Terms.PARTY && filter.getMaxFuzzyLength() > 0)) {
             return lookUpMask(field, bytes, start, end);
         }
-        if (!PhraseSearch.mayBeTruncated(kind, end - start, filter)
-                && !filter.getTrigrams(kind).mayOccur(bytes, start, end)) {
+        if (!filter.getTrigrams(kind).mayOccur(bytes, start, end)) {
             return unconstrainedBitsByKind[kind];
         }
         // With many phrases, all text gets here, and only that which needs a normalization repays a lookup.

@@ -400,7 +400,8 @@ final class RuleStore {
         return lattice.matchesByStore.computeIfAbsent(this, _ -> {
             BitSet strings = getLatticeIndex(field.kind, field.getSteps()).findCandidates(lattice);
             for (int string = strings.nextSetBit(0); string >= 0; string = strings.nextSetBit(string + 1)) {
-                strings.set(string, lattice.matches(text, stringOffsets.get(string), stringOffsets.get(string + 1)));
+                strings.set(
+                        string, field.matchesLattice(text, stringOffsets.get(string), stringOffsets.get(string + 1)));
             }
             return strings;
         });

@@ -23,6 +23,7 @@ import java.util.Set;
  */
 final class ScanTerms {
     private static final int MAX_UN_NUMBER = 9_999;
+    private static final int SUBHEADING_LENGTH = 6;
     private static final int TEXT_FIELD_MASK = 1 << SCANNER_FIELD_NUMBER
             | 1 << SHIPPER_FIELD_NUMBER
             | 1 << CONSIGNEE_FIELD_NUMBER
@@ -81,17 +82,22 @@ final class ScanTerms {
     }
 
     private static int addUnNumbers(ScanFields scan, MatchingVersion version, LongList terms, StepCounter steps) {
-        if (!scan.has(UN_NUMBER_FIELD_NUMBER)
-                || tryAddUnNumber(
-                        scan.getBytes(),
-                        scan.getStart(UN_NUMBER_FIELD_NUMBER),
-                        scan.getEnd(UN_NUMBER_FIELD_NUMBER),
-                        terms)) {
+        if (!scan.has(UN_NUMBER_FIELD_NUMBER)) {
             return 0;
         }
-        Set<String> codes = UnNumbers.findCodes(scan.getText(UN_NUMBER_FIELD_NUMBER), version, steps);
+        int start = scan.getStart(UN_NUMBER_FIELD_NUMBER);
+        int end = scan.getEnd(UN_NUMBER_FIELD_NUMBER);
+        // Fewer digits may be a hazard class or a packing instruction.
+        boolean mayBeDetail = version.isAtLeast(MatchingVersion.V6)
+                && (end - start < WrittenCodes.CODE_LENGTH
+                        || !Terms.isDigit(scan.getBytes()[end - WrittenCodes.CODE_LENGTH]));
+        if (!mayBeDetail && tryAddUnNumber(scan.getBytes(), start, end, terms)) {
+            return 0;
+        }
+        String field = scan.getText(UN_NUMBER_FIELD_NUMBER);
+        Set<String> codes = UnNumbers.findCodes(field, version, steps);
         codes.forEach(code -> tryAddUnNumber(code.getBytes(US_ASCII), 0, code.length(), terms));
-        return codes.isEmpty() ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
+        return codes.isEmpty() || UnNumbers.hasOnlyDetails(field, version, steps) ? 1 << UN_NUMBER_FIELD_NUMBER : 0;
     }
 
     /** Returns false, and adds nothing, unless the text is ASCII, has no escape and ends with its only run of digits. */
@@ -113,7 +119,11 @@ final class ScanTerms {
     private static int addHsPrefixes(ScanFields scan, MatchingVersion version, LongList terms, StepCounter steps) {
         int previousSize = terms.size();
         if (!tryAddHsCode(
-                scan.getBytes(), scan.getStart(HS_CODE_FIELD_NUMBER), scan.getEnd(HS_CODE_FIELD_NUMBER), terms)) {
+                scan.getBytes(),
+                scan.getStart(HS_CODE_FIELD_NUMBER),
+                scan.getEnd(HS_CODE_FIELD_NUMBER),
+                version,
+                terms)) {
             for (String code : HsCodeCache.findCodes(scan.getText(HS_CODE_FIELD_NUMBER), version, steps)) {
                 addEvenPrefixes(/* leadingZeroCount= */ 0, code.getBytes(US_ASCII), 0, code.length(), terms);
             }
@@ -122,18 +132,57 @@ final class ScanTerms {
     }
 
     /** Returns false, and adds nothing, unless the text is one code in ASCII. */
-    static boolean tryAddHsCode(byte[] bytes, int start, int end, LongList terms) {
+    static boolean tryAddHsCode(byte[] bytes, int start, int end, MatchingVersion version, LongList terms) {
         int codeStart = start;
         while (codeStart < end && isLabelByte(bytes[codeStart])) {
             codeStart++;
         }
-        if (!isRegularHsCode(bytes, codeStart, end)) {
+        boolean hasShortCodes = version.isAtLeast(MatchingVersion.V6);
+        if (!isRegularHsCode(bytes, codeStart, end) || (hasShortCodes && mayHaveShortCode(bytes, codeStart, end))) {
             return false;
         }
         if (addEvenPrefixes(/* leadingZeroCount= */ 0, bytes, codeStart, end, terms) % 2 == 1) {
             addEvenPrefixes(/* leadingZeroCount= */ 1, bytes, codeStart, end, terms);
         }
+        if (hasShortCodes) {
+            addTrailingZeros(bytes, codeStart, end, terms);
+        }
         return true;
+    }
+
+    /** Returns whether a group of a regular code may be a code of {@link ShortHsCodes}. */
+    private static boolean mayHaveShortCode(byte[] bytes, int start, int end) {
+        for (int groupStart = start, groupEnd; groupStart < end; groupStart = groupEnd + 1) {
+            int value = 0;
+            for (groupEnd = groupStart; groupEnd < end && Terms.isDigit(bytes[groupEnd]); groupEnd++) {
+                value = value * 10 + (bytes[groupEnd] - '0');
+            }
+            int length = groupEnd - groupStart;
+            if (length > 2
+                    && length <= WrittenCodes.CODE_LENGTH
+                    && (groupStart == start ? ShortHsCodes.isSoleSubheading(value) : ShortHsCodes.isLaterCode(value))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Continues the last of {@code terms} with zeros, if its regular code is a number such as {@code 8471.41}. */
+    private static void addTrailingZeros(byte[] bytes, int start, int end, LongList terms) {
+        int digitCount = end - start - 1;
+        if (digitCount <= WrittenCodes.CODE_LENGTH
+                || bytes[start + WrittenCodes.CODE_LENGTH] != '.'
+                || bytes[end - 1] == '0') {
+            return;
+        }
+        // A second period would make the count odd, and a third comes with 10 digits.
+        if (digitCount == SUBHEADING_LENGTH || digitCount == SUBHEADING_LENGTH + 2) {
+            long subheading =
+                    Terms.getValue(terms.get(terms.size() - 1 - (digitCount - SUBHEADING_LENGTH) / 2)) % 1_000_000;
+            for (; digitCount < Terms.MAX_HS_DIGITS && HsNomenclature.isSubheading((int) subheading); digitCount += 2) {
+                terms.add(Terms.create(Terms.HS_PREFIX, 100 * Terms.getValue(terms.get(terms.size() - 1))));
+            }
+        }
     }
 
     /** Returns whether a byte is ASCII, and neither a digit nor the start of an escape. */

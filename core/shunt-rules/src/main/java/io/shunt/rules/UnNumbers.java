@@ -49,14 +49,29 @@ final class UnNumbers {
         return codes;
     }
 
+    /** Returns whether {@code missing} holds for a field with codes, because these may all be hazard classes or quantities. */
+    static boolean hasOnlyDetails(String field, MatchingVersion version, StepCounter steps) {
+        return version.isAtLeast(MatchingVersion.V6)
+                && Decodings.listDecodings(field, version, steps).stream()
+                        .anyMatch(decoding -> hasDigit(decoding) && !hasDigit(replaceDetails(decoding)));
+    }
+
+    private static boolean hasDigit(String text) {
+        return WrittenCodes.simplifyField(text).chars().anyMatch(Terms::isDigit);
+    }
+
     /** Removes the hazard classes, quantities and packing instructions of a description that has a certain code. */
     private static String removeDetails(String field) {
+        String rest = replaceDetails(field);
+        return CERTAIN_CODE.matcher(rest).find() ? rest : field;
+    }
+
+    private static String replaceDetails(String field) {
         String narrowed = FULL_WIDTH_CHARACTER
                 .matcher(field)
                 .replaceAll(match -> Matcher.quoteReplacement(
                         Character.toString(match.group().charAt(0) - '！' + '!')));
-        String rest = CODE_OR_DETAIL.matcher(narrowed).replaceAll(match -> match.group("code") == null ? " x " : "$0");
-        return CERTAIN_CODE.matcher(rest).find() ? rest : field;
+        return CODE_OR_DETAIL.matcher(narrowed).replaceAll(match -> match.group("code") == null ? " x " : "$0");
     }
 
     private static void addCodes(String simplified, Set<String> codes) {

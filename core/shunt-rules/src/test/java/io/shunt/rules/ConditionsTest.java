@@ -172,7 +172,7 @@ class ConditionsTest {
             "hs_prefix": "930630"                    | "hs_code": "8507.60, 9306.30"         | true
             "hs_prefix": "930630"                    | "hs_code": "850760 930630"            | true
             "hs_prefix": "30"                        | "hs_code": "9306/30/00"               | false
-            "hs_prefix": "9306"                      | "hs_code": "8507 60 9306"             | false
+            "hs_prefix": "9110"                      | "hs_code": "8507 60 9110"             | false
             "hs_prefix": "0507"                      | "hs_code": "50710"                    | true
             "hs_prefix": "5071"                      | "hs_code": "50710"                    | true
             "hs_prefix": "0507100000"                | "hs_code": "５07100000"                | true

@@ -149,7 +149,7 @@ class DoubtfulScansTest {
             PARTY | CAF | Quorvane Precision Machinery Café
             HS_PREFIX | 07 | HS=8507
             HS_PREFIX | 30 | 8471 3010
-            HS_PREFIX | 9306 | 8708 9306
+            HS_PREFIX | 2910 | 8708 2910
             HS_PREFIX | 9306 | 8507.60.9306
             """)
     void clearsAnUnrelatedScan(RuleField field, String item, String text) {

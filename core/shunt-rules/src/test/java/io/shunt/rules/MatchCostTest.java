@@ -53,11 +53,11 @@ class MatchCostTest {
 
     @ParameterizedTest
     @CsvSource({
-        "windows-1251, UTF-8, 40, 700000",
+        "windows-1251, UTF-8, 40, 1100000",
         "windows-1251, UTF-8, 2048, 1100000",
-        "UTF-8, windows-1252, 2048, 1500000",
+        "UTF-8, windows-1252, 2048, 2000000",
         "UTF-8, windows-1251, 2048, 1100000",
-        "UTF-8, UTF-8, 2048, 100000"
+        "UTF-8, UTF-8, 2048, 200000"
     })
     void boundsTheStepsOfMisdecodedCyrillic(String encoding, String decoding, int length, long maxStepCount) {
         String text = new Random(2)
@@ -90,7 +90,7 @@ class MatchCostTest {
 
             IntSummaryStatistics steps = countSteps(field);
 
-            assertThat(steps.getSum()).as("all steps for %s", pieces).isLessThan(60_000_000);
+            assertThat(steps.getSum()).as("all steps for %s", pieces).isLessThan(120_000_000);
             assertThat(steps.getMax())
                     .as("uninterruptible steps for %s", pieces)
                     .isLessThan(2 * StepBudget.MAX_STEP_COUNT);

@@ -29,9 +29,9 @@ class MatchingVersionTest {
                     + " |Bros. |Brothers |Ltd|OOO |The |, |/| (|) |&amp;|завод |象牙|-")
             .split("\\|", -1);
 
-    /** The expected values are those of release 0.4.0, whose records must reproduce. */
+    /** The expected values are those of releases 0.4.0 and 0.5.0, whose records must reproduce. */
     @ParameterizedTest
-    @CsvSource({"V3, 1526665831", "V4, -1812551486"})
+    @CsvSource({"V3, 1526665831", "V4, -1812551486", "V5, -1240086888"})
     void releasedVersionKeepsItsVerdicts(MatchingVersion version, int expectedChecksum) {
         var random = new Random(1);
         List<Rule> rules = new ArrayList<>();
@@ -105,8 +105,9 @@ class MatchingVersionTest {
     }
 
     @Test
-    void clusterUsesVersion5OnlyOnceItsUpgradeIsFinalized() {
+    void clusterUsesVersion6OnlyOnceItsUpgradeIsFinalized() {
         assertThat(MatchingVersion.getNewestAllowed(ProtocolVersions.V0_5)).isEqualTo(MatchingVersion.V5);
+        assertThat(MatchingVersion.getNewestAllowed(ProtocolVersions.V0_6)).isEqualTo(MatchingVersion.V6);
     }
 
     /** Returns the matches of all {@code shippers}, and asserts that the checker finds the same. */

@@ -58,9 +58,10 @@ class NameMatchTest {
             Велматек | ООО Велмотек | FUZZY
             Plant 12345 | Plant 12346 |
             Osvin Tarvelli | TARVELI, Osvin | FUZZY
-            Osvin Tarvelli | Osvin P. Tarvelli | FUZZY
+            Osvin Tarvelli | Osvin P. Tarvelli | WHOLE_NAME
+            Osvin Tarvelli | Osvin Peter Tarvelli | FUZZY
             Osvin Tarvelli | TARVELLI, Osvin Peter | TOKENS
-            Osvin Tarvelli | Osvin Peter Paul Tarvelli |
+            Osvin Tarvelli | Osvin Peter Paul Maria Tarvelli |
             Osvin Petrovich Tarvelli | Mr Osvin Tarvelli | FUZZY
             Osvin Petrovich Tarvelli | TARVELLI, Osvin | FUZZY
             Osvin Tarvelli Morenza | Osvin Tarvelli | FUZZY

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching-specification.md defines. */
@@ -38,8 +39,8 @@ final class ItemSpellings {
     private ItemSpellings() {}
 
     /** Returns the readings of each spelling of {@code item}. */
-    static Stream<Text> parseKeyword(String item) {
-        return parseSpellings(NaiveDecodings.listDecodings(item)
+    static Stream<Text> parseKeyword(String item, int matchingVersion) {
+        return parseSpellings(NaiveDecodings.listDecodings(item, matchingVersion)
                 .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text))));
     }
 
@@ -47,35 +48,71 @@ final class ItemSpellings {
     static Stream<PartyPattern> parseParty(String item, NameMatch match, int matchingVersion) {
         List<String> names = new ArrayList<>();
         List<String> wholeNames = new ArrayList<>();
-        NaiveDecodings.listDecodings(item).flatMap(ItemSpellings::listParts).forEach(part -> {
-            names.add(part);
-            for (String shortName : listShortNames(part)) {
-                if (!shortName.equals(part) && isName(shortName)) {
-                    (hasSeveralWords(shortName) ? names : wholeNames).add(shortName);
-                }
-            }
-            listFragments(part).stream()
-                    .filter(text -> !text.equals(part)
-                            && isName(text)
-                            && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
-                    .forEach(wholeNames::add);
-        });
-        List<Text> readings = parseNames(names, matchingVersion >= 5).toList();
+        NaiveDecodings.listDecodings(item, matchingVersion)
+                .flatMap(ItemSpellings::listParts)
+                .forEach(part -> {
+                    names.add(part);
+                    for (String shortName : listShortNames(part)) {
+                        if (!shortName.equals(part) && isName(shortName)) {
+                            (hasSeveralWords(shortName) ? names : wholeNames).add(shortName);
+                        }
+                    }
+                    listFragments(part).stream()
+                            .filter(text -> !text.equals(part)
+                                    && isName(text)
+                                    && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
+                            .forEach(wholeNames::add);
+                });
+        List<Text> spellings = parseNames(names, matchingVersion).toList();
+        List<Text> readings = addSpecificBareNames(spellings, matchingVersion).toList();
+        List<Text> wholeSpellings = parseNames(wholeNames, matchingVersion).toList();
+        Stream<Text> wholeReadings = Stream.of(
+                        wholeSpellings.stream(),
+                        listBareNames(wholeSpellings, matchingVersion),
+                        listBareNames(spellings, matchingVersion).filter(NaiveAddressing::isGeneric))
+                .flatMap(texts -> texts);
+        List<Text> fuzzySpellings = parseNames(match == NameMatch.FUZZY ? names.stream() : Stream.empty())
+                .toList();
         return Stream.of(
                         readings.stream()
-                                .flatMap(PartyName::expandVariants)
+                                .flatMap(text -> PartyName.expandVariants(text, matchingVersion))
                                 .map(text -> new PartyPattern(
                                         text, match == NameMatch.WHOLE_NAME ? Scope.WHOLE_NAME : Scope.TOKENS)),
-                        parseNames(match == NameMatch.FUZZY ? names : List.of(), /* hasWordVariants= */ false)
-                                .flatMap(NaiveFuzzyNames::listPatterns),
+                        addSpecificBareNames(fuzzySpellings, matchingVersion)
+                                .flatMap(text -> NaiveFuzzyNames.listPatterns(text, matchingVersion)),
                         readings.stream()
-                                .flatMap(PartyName::expandLongName)
+                                .flatMap(text -> PartyName.expandLongName(text, matchingVersion))
                                 .map(text -> new PartyPattern(text, Scope.TRUNCATED)),
-                        parseNames(wholeNames, matchingVersion >= 5)
-                                .flatMap(PartyName::expandVariants)
+                        Stream.concat(
+                                        wholeReadings.flatMap(text -> PartyName.expandVariants(text, matchingVersion)),
+                                        names.stream()
+                                                .filter(_ -> matchingVersion >= 6)
+                                                .flatMap(ItemSpellings::listSparseCuts))
                                 .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
                 .flatMap(patterns -> patterns)
                 .distinct();
+    }
+
+    private static Stream<Text> listBareNames(List<Text> readings, int matchingVersion) {
+        return readings.stream()
+                .filter(_ -> matchingVersion >= 6)
+                .flatMap(NaiveAddressing::listBareNames)
+                .filter(name ->
+                        PartyName.findCore(name).getLength() >= 2 && !PartyName.isLegalForm(PartyName.findCore(name)));
+    }
+
+    private static Stream<Text> addSpecificBareNames(List<Text> readings, int matchingVersion) {
+        return Stream.concat(
+                readings.stream(),
+                listBareNames(readings, matchingVersion).filter(name -> !NaiveAddressing.isGeneric(name)));
+    }
+
+    private static Stream<Text> listSparseCuts(String name) {
+        return IntStream.range(PartyPattern.MIN_TRUNCATED_FIELD_LENGTH, name.length())
+                .mapToObj(length -> name.substring(0, length))
+                .filter(start -> start.chars().anyMatch(Character::isLetterOrDigit)
+                        && start.chars().filter(Character::isLetterOrDigit).count() < PartyName.MIN_TRUNCATED_LENGTH)
+                .flatMap(start -> Text.parseReadings(start).stream());
     }
 
     private static Stream<String> listParts(String item) {
@@ -123,10 +160,16 @@ final class ItemSpellings {
         return fragments;
     }
 
-    private static Stream<Text> parseNames(List<String> names, boolean hasWordVariants) {
-        return parseSpellings(names.stream()
-                .flatMap(name -> hasWordVariants ? NaiveWordVariants.listSpellings(name) : Stream.of(name))
-                .flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
+    private static Stream<Text> parseNames(List<String> names, int matchingVersion) {
+        return parseNames(names.stream()
+                .flatMap(name -> matchingVersion >= 5
+                        ? NaiveWordVariants.listSpellings(name, matchingVersion)
+                        : Stream.of(name)));
+    }
+
+    private static Stream<Text> parseNames(Stream<String> names) {
+        return parseSpellings(
+                names.flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
     }
 
     private static boolean hasSeveralWords(String name) {

@@ -34,8 +34,8 @@ final class NaiveCodes {
     private NaiveCodes() {}
 
     /** Returns the codes without leading zeros. */
-    static List<String> parseUnNumbers(String field) {
-        return NaiveDecodings.listDecodings(field)
+    static List<String> parseUnNumbers(String field, int version) {
+        return NaiveDecodings.listDecodings(field, version)
                 .map(NaiveCodes::removeDetails)
                 .flatMap(text -> Stream.of(text, NaiveHsCodes.replaceInnerMarks(text)))
                 .distinct()
@@ -46,15 +46,30 @@ final class NaiveCodes {
     }
 
     /** Returns every string of digits with which an {@code hs_prefix} is compared. */
-    static List<String> parseHsCodes(String field) {
-        return NaiveDecodings.listDecodings(field)
-                .flatMap(text -> Stream.of(NaiveHsCodes.parseField(text), NaiveHsSequence.parseField(text)))
+    static List<String> parseHsCodes(String field, int version) {
+        return NaiveDecodings.listDecodings(field, version)
+                .flatMap(text -> Stream.of(
+                        NaiveHsCodes.parseField(text),
+                        NaiveHsSequence.parseField(text),
+                        version >= 6 ? NaiveShortHsCodes.parseField(text) : List.<String>of()))
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
 
-    private static String removeDetails(String original) {
+    static boolean hasOnlyDetails(String field, int version) {
+        return NaiveDecodings.listDecodings(field, version)
+                .filter(text -> !keepDigits(classifyCharacters(text)).isEmpty())
+                .anyMatch(text ->
+                        keepDigits(classifyCharacters(replaceDetails(text))).isEmpty());
+    }
+
+    private static String removeDetails(String field) {
+        String rest = replaceDetails(field);
+        return LABELLED_CODE.matcher(rest).find() || FOUR_DIGITS.matcher(rest).find() ? rest : field;
+    }
+
+    private static String replaceDetails(String original) {
         String field = original.chars()
                 .map(character -> character >= 0xFF01 && character <= 0xFF5E ? character - 0xFEE0 : character)
                 .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
@@ -73,7 +88,7 @@ final class NaiveCodes {
                 rest.append(field.charAt(index++));
             }
         }
-        return LABELLED_CODE.matcher(rest).find() || FOUR_DIGITS.matcher(rest).find() ? rest.toString() : original;
+        return rest.toString();
     }
 
     private static Stream<String> findUnNumbers(String text) {

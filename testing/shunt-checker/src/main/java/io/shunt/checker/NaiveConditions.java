@@ -1,5 +1,7 @@
 package io.shunt.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
@@ -34,11 +36,11 @@ record NaiveConditions(
                         .map(NaiveConditions::foldExemptName)
                         .toList(),
                 conditions.keyword().stream()
-                        .flatMap(ItemSpellings::parseKeyword)
+                        .flatMap(item -> ItemSpellings.parseKeyword(item, matchingVersion))
                         .toList(),
                 conditions.hsPrefix().stream().map(NaiveCodes::keepDigits).toList(),
                 conditions.unNumber().stream()
-                        .flatMap(item -> NaiveCodes.parseUnNumbers(item).stream())
+                        .flatMap(item -> NaiveCodes.parseUnNumbers(item, matchingVersion).stream())
                         .toList());
     }
 
@@ -112,7 +114,10 @@ record NaiveConditions(
             case "origin" -> parsed.origins().isEmpty();
             case "destination" -> parsed.destinations().isEmpty();
             case "hs_code" -> parsed.hsCodes().isEmpty();
-            case "un_number" -> parsed.unNumbers().isEmpty();
+            case "un_number" ->
+                parsed.unNumbers().isEmpty()
+                        || (parsed.version() >= 6
+                                && NaiveCodes.hasOnlyDetails(requireNonNull(scan.unNumber()), parsed.version()));
             case "description" -> isBlank(scan.description());
             case "weight_g" -> scan.weightG() == null;
             case "value_cents" -> scan.valueCents() == null;

@@ -64,7 +64,7 @@ public final class NaiveDetails {
             Scan scan) {
         for (String item : items) {
             if (NaiveConditions.parse(setter.apply(Conditions.builder(), item).build(), matchingVersion)
-                    .matches(ParsedScan.parse(scan), Map.of())) {
+                    .matches(ParsedScan.parse(scan, matchingVersion), Map.of())) {
                 details.add(new MatchDetail(rule.id(), field, item));
             }
         }

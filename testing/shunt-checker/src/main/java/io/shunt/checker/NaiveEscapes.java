@@ -1,9 +1,13 @@
 package io.shunt.checker;
 
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,7 +42,36 @@ final class NaiveEscapes {
             new Escape("=\\?[-_0-9A-Z]+\\?B\\?([0-9A-Z+/]*)=*\\?=", NaiveEscapes::readBase64),
             new Escape("\\\\[fnrtv]|=\r?\n|</?[A-Z][^<>]*>", _ -> "."));
 
+    private static final Pattern ENCODED_WORD = Pattern.compile(
+            "(?i)=\\?([-_0-9A-Z]+)\\?(?:Q\\?([ -~&&[^?]]*)|B\\?((?:[0-9A-Z+/]{4})*(?:[0-9A-Z+/]{2,3})?)=*)\\?=(?:\\s+(?==\\?))?");
+
     private NaiveEscapes() {}
+
+    static String unfoldText(String text) {
+        return ENCODED_WORD
+                .matcher(text)
+                .replaceAll(word -> Matcher.quoteReplacement(readEncodedWord(word)))
+                .replaceAll("=\r?\n", "");
+    }
+
+    private static String readEncodedWord(MatchResult word) {
+        var bytes = new ByteArrayOutputStream();
+        String quoted = word.group(2);
+        if (quoted == null) {
+            bytes.writeBytes(Base64.getDecoder().decode(word.group(3)));
+        } else {
+            for (int index = 0; index < quoted.length(); ) {
+                boolean isEscape = quoted.substring(index).matches("=\\p{XDigit}{2}.*");
+                bytes.write(
+                        isEscape
+                                ? Integer.parseInt(quoted.substring(index + 1, index + 3), 16)
+                                : quoted.charAt(index) == '_' ? ' ' : quoted.charAt(index));
+                index += isEscape ? 3 : 1;
+            }
+        }
+        Charset charset = Charset.forName(word.group(1), StandardCharsets.UTF_8);
+        return bytes.toString(charset.equals(StandardCharsets.UTF_8) ? StandardCharsets.ISO_8859_1 : charset);
+    }
 
     static String unescapeText(String text) {
         return unescapeOnce(unescapeOnce(unescapeOnce(text)));

@@ -12,9 +12,12 @@ final class NaiveFuzzyNames {
     private NaiveFuzzyNames() {}
 
     /** Returns what {@code match: fuzzy} adds for a reading of an item. */
-    static Stream<PartyPattern> listPatterns(Text reading) {
+    static Stream<PartyPattern> listPatterns(Text reading, int version) {
         List<PartyPattern> patterns = new ArrayList<>();
         PartyName.expandCoreVariants(reading).forEach(variant -> patterns.add(new PartyPattern(variant, Scope.EDITED)));
+        PartyName.expandCoreVariants(reading)
+                .filter(variant -> version >= 6 && variant.getLength() >= 5)
+                .forEach(variant -> patterns.add(new PartyPattern(variant, Scope.UNSPACED)));
         List<Text> words = reading.splitAtHardGaps();
         if (words.size() <= 6
                 && words.stream().noneMatch(word -> isListed(word, WordLists.ORGANIZATION_WORDS))
@@ -23,30 +26,37 @@ final class NaiveFuzzyNames {
             if (reading.hasComma()) {
                 List<Text> sections = reading.splitAtCommas();
                 addInvertedForms(
-                        sections.get(1).splitAtHardGaps(), sections.getFirst().splitAtHardGaps(), patterns);
+                        sections.get(1).splitAtHardGaps(), sections.getFirst().splitAtHardGaps(), version, patterns);
             } else {
-                addForms(words, patterns);
+                addForms(words, version, patterns);
             }
         }
         return patterns.stream();
     }
 
-    static boolean hasEdited(Text field, Text name) {
+    static boolean hasEdited(Text field, Text name, int minLength) {
         int[] boundaries = name.boundaries().stream().toArray();
         return listOrders(field)
                 .anyMatch(order -> IntStream.range(1, boundaries.length)
                         .filter(index -> name.characters()
                                 .substring(boundaries[index - 1], boundaries[index])
-                                .matches("[^0-9\\x{10000}-\\x{10FFFF}]{5,}"))
+                                .matches("[^0-9\\x{10000}-\\x{10FFFF}]{" + minLength + ",}"))
                         .anyMatch(index -> hasEditedToken(order, name, boundaries[index - 1], boundaries[index])));
     }
 
-    static boolean hasSplit(Text field, Text name) {
+    static boolean hasUnspaced(Text field, Text name) {
+        return listOrders(field)
+                .anyMatch(order -> order.boundaries().stream()
+                        .anyMatch(start -> order.characters().startsWith(name.characters(), start)
+                                && order.boundaries().get(start + name.getLength())));
+    }
+
+    static boolean hasSplit(Text field, Text name, int innerCount) {
         List<String> expected = name.listTokens();
         return listOrders(field)
                 .map(Text::listTokens)
-                .anyMatch(tokens -> IntStream.range(2, tokens.size())
-                        .anyMatch(index -> List.of(tokens.get(index - 2), tokens.get(index))
+                .anyMatch(tokens -> IntStream.range(innerCount + 1, tokens.size())
+                        .anyMatch(index -> List.of(tokens.get(index - innerCount - 1), tokens.get(index))
                                 .equals(expected)));
     }
 
@@ -104,8 +114,9 @@ final class NaiveFuzzyNames {
         return new Text(characters, boundaries, hardGaps, new BitSet(), new BitSet(), new BitSet());
     }
 
-    private static void addInvertedForms(List<Text> given, List<Text> family, List<PartyPattern> patterns) {
-        addForms(Stream.concat(given.stream(), family.stream()).toList(), patterns);
+    private static void addInvertedForms(
+            List<Text> given, List<Text> family, int version, List<PartyPattern> patterns) {
+        addForms(Stream.concat(given.stream(), family.stream()).toList(), version, patterns);
         for (int givenCount : List.of(1, given.size())) {
             for (int familyCount : List.of(Math.max(1, family.size() - 1), family.size())) {
                 if (!isParticle(given.get(givenCount - 1)) && !isParticle(family.get(familyCount - 1))) {
@@ -116,8 +127,11 @@ final class NaiveFuzzyNames {
         }
     }
 
-    private static void addForms(List<Text> words, List<PartyPattern> patterns) {
+    private static void addForms(List<Text> words, int version, List<PartyPattern> patterns) {
         int last = words.size() - 1;
+        if (version >= 6 && last >= 1) {
+            addFurtherForms(words, patterns);
+        }
         if (last == 1 && words.stream().allMatch(word -> word.countTokens() == 1)) {
             patterns.add(join(Scope.SPLIT, words, List.of()));
         }
@@ -133,6 +147,53 @@ final class NaiveFuzzyNames {
                 patterns.add(join(Scope.WHOLE_NAME, List.of(words.getFirst()), List.of(words.get(last - 1))));
             }
         }
+    }
+
+    private static void addFurtherForms(List<Text> words, List<PartyPattern> patterns) {
+        int last = words.size() - 1;
+        List<Text> first = words.subList(0, 1);
+        List<Text> family = words.subList(last, last + 1);
+        List<Text> initials = words.stream()
+                .map(word -> word.slice(0, word.characters().offsetByCodePoints(0, 1)))
+                .map(NaiveFuzzyNames::closeToken)
+                .toList();
+        for (int cut = 1; cut <= last; cut++) {
+            if (!isParticle(words.get(cut - 1))) {
+                patterns.add(join(Scope.TOKENS, words.subList(cut, last + 1), words.subList(0, cut)));
+            }
+            for (int start : cut < last ? List.of(1, cut) : List.<Integer>of()) {
+                patterns.add(join(
+                        Scope.TOKENS,
+                        Stream.concat(words.subList(0, start).stream(), initials.subList(start, cut + 1).stream())
+                                .toList(),
+                        words.subList(cut + 1, last + 1)));
+            }
+        }
+        if (last >= 2 && words.stream().noneMatch(NaiveFuzzyNames::isParticle)) {
+            patterns.add(join(Scope.TOKENS, family, first));
+            patterns.add(join(Scope.WHOLE_NAME, words.subList(1, 2), first));
+        }
+        for (int count : words.getLast().getLength() >= 5 ? List.of(1, last) : List.<Integer>of()) {
+            patterns.add(join(Scope.WHOLE_NAME, initials.subList(0, count), family));
+            patterns.add(join(Scope.WHOLE_NAME, family, initials.subList(0, count)));
+        }
+        PartyPattern edited = join(Scope.EDITED_PERSON, words, List.of());
+        if (edited.name().getLength() >= 9
+                && edited.name().listTokens().stream()
+                        .anyMatch(token -> token.matches("[^\\x{10000}-\\x{10FFFF}]{3,4}"))) {
+            patterns.add(edited);
+        }
+        if (words.getFirst().countTokens() == 1
+                && words.getLast().countTokens() == 1
+                && words.subList(1, last).stream().allMatch(word -> word.countTokens() == word.getLength())) {
+            patterns.add(join(Scope.WIDELY_SPLIT, first, family));
+        }
+    }
+
+    /** A slice that ends inside a token lacks its last boundary. */
+    private static Text closeToken(Text slice) {
+        slice.boundaries().set(slice.getLength());
+        return slice;
     }
 
     private static PartyPattern join(Scope scope, List<Text> first, List<Text> second) {

@@ -47,20 +47,23 @@ final class NaiveLattice {
     }
 
     /** Returns the lattice of a description, if it has one. */
-    static List<NaiveLattice> parseDescription(String field) {
-        return parseTexts(Stream.of(field), /* mayBeCut= */ false);
+    static List<NaiveLattice> parseDescription(String field, int version) {
+        return parseTexts(Stream.of(field), version, /* mayBeCut= */ false);
     }
 
     /** Returns the lattice of a shipper or consignee, if it has one. */
-    static List<NaiveLattice> parseName(String field) {
-        return field.length() < PartyPattern.MIN_TRUNCATED_FIELD_LENGTH
-                ? parseDescription(field)
-                : parseTexts(
-                        Stream.of(field, NaiveDecodings.removeCutEnd(field)).distinct(), /* mayBeCut= */ true);
+    static List<NaiveLattice> parseName(String field, int version) {
+        boolean mayBeCut = field.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
+        Stream<String> cutTexts = mayBeCut ? Stream.of(NaiveDecodings.removeCutEnd(field)) : Stream.empty();
+        return parseTexts(
+                Stream.concat(NaiveAddressing.listFieldTexts(field, version), cutTexts)
+                        .distinct(),
+                version,
+                mayBeCut);
     }
 
-    private static List<NaiveLattice> parseTexts(Stream<String> texts, boolean mayBeCut) {
-        List<List<Set<String>>> patterns = texts.flatMap(NaiveDecodings::listLargePatterns)
+    private static List<NaiveLattice> parseTexts(Stream<String> texts, int version, boolean mayBeCut) {
+        List<List<Set<String>>> patterns = texts.flatMap(text -> NaiveDecodings.listLargePatterns(text, version))
                 .map(pattern -> Stream.of(List.of(List.of(".")), pattern, List.of(List.of(".")))
                         .flatMap(List::stream)
                         .map(NaiveLattice::foldChoices)
@@ -93,8 +96,10 @@ final class NaiveLattice {
         String name = spellItem(party.name());
         return switch (party.scope()) {
             case TOKENS, WHOLE_NAME -> contains(name, hasComma);
-            case SPLIT -> contains(name, /* isUnordered= */ true);
-            case EDITED -> listEdits(name).stream().anyMatch(edit -> contains(edit, hasComma));
+            case UNSPACED -> contains(party.name().characters(), /* isUnordered= */ false);
+            case SPLIT, WIDELY_SPLIT -> contains(name, /* isUnordered= */ true);
+            case EDITED, EDITED_PERSON ->
+                listEdits(name, party.getMinEditedLength()).stream().anyMatch(edit -> contains(edit, hasComma));
             case TRUNCATED ->
                 mayBeCut
                         && IntStream.rangeClosed(1, name.length())
@@ -127,12 +132,12 @@ final class NaiveLattice {
         return spelled.toString();
     }
 
-    private static List<String> listEdits(String name) {
+    private static List<String> listEdits(String name, int minLength) {
         List<String> edits = new ArrayList<>();
         int start = 0;
         for (String token : name.split("[ .]", -1)) {
             int end = start + token.length();
-            boolean isEditable = token.length() >= 5
+            boolean isEditable = token.length() >= minLength
                     && token.chars().noneMatch(unit -> Character.isDigit(unit) || Character.isSurrogate((char) unit));
             for (int offset = start; isEditable && offset <= end; offset++) {
                 String head = name.substring(0, offset);

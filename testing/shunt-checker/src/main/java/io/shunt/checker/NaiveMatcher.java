@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * conditions or minimums; {@link NaiveConditions} decides every other rule. Thread-safe.
  */
 public final class NaiveMatcher {
-    /** The newest matching version. The checker also implements the one before it. */
-    public static final int LATEST_VERSION = 5;
+    /** The newest matching version. The checker also implements the two before it. */
+    public static final int LATEST_VERSION = 6;
 
     private final Map<String, List<Entry>> byParty = new HashMap<>();
     private final Map<String, List<Entry>> byKeyword = new HashMap<>();
@@ -37,14 +37,16 @@ public final class NaiveMatcher {
     private final NavigableMap<Long, List<Entry>> byMinValueCents = new TreeMap<>();
     private final List<Entry> unkeyedEntries = new ArrayList<>();
     private final int maxKeyLength;
+    private final int matchingVersion;
 
     /** Creates a matcher of {@code rules}, in which several can have the same id. */
     public NaiveMatcher(Collection<Rule> rules) {
         this(rules, LATEST_VERSION);
     }
 
-    /** {@code matchingVersion} is {@link #LATEST_VERSION} or the one before it. */
+    /** {@code matchingVersion} is {@link #LATEST_VERSION} or one of the two before it. */
     public NaiveMatcher(Collection<Rule> rules, int matchingVersion) {
+        this.matchingVersion = matchingVersion;
         rules.forEach(rule -> add(new Entry(rule, NaiveConditions.parse(rule.conditions(), matchingVersion))));
         maxKeyLength = Stream.of(byParty, byKeyword, byHsPrefix)
                 .flatMap(entriesByKey -> entriesByKey.keySet().stream())
@@ -89,7 +91,7 @@ public final class NaiveMatcher {
 
     /** Returns the rules that match {@code scan}, in order of id. */
     public List<Rule> findMatches(Scan scan, Map<String, Integer> scores) {
-        ParsedScan parsed = ParsedScan.parse(scan);
+        ParsedScan parsed = ParsedScan.parse(scan, matchingVersion);
         List<List<Entry>> candidates = new ArrayList<>();
         candidates.add(unkeyedEntries);
         if (scan.weightG() != null) {

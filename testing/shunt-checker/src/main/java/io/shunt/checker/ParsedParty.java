@@ -9,17 +9,31 @@ import org.jspecify.annotations.Nullable;
  * @param truncatedReadings the readings that a truncated name is compared with
  */
 record ParsedParty(
-        @Nullable String text, List<Text> readings, List<Text> truncatedReadings, List<NaiveLattice> lattices) {
-    private static final CachingParser<NaiveLattice> LATTICES = new CachingParser<>(NaiveLattice::parseName);
-    private static final CachingParser<Text> READINGS = new CachingParser<>(PartyName::parseField);
-    private static final CachingParser<Text> TRUNCATED_READINGS = new CachingParser<>(PartyName::parseTruncatedField);
+        @Nullable String text,
+        List<Text> readings,
+        List<Text> truncatedReadings,
+        List<NaiveLattice> lattices,
+        int version) {
+    private static final VersionedParser<NaiveLattice> LATTICES = new VersionedParser<>(NaiveLattice::parseName);
+    private static final VersionedParser<Text> READINGS = new VersionedParser<>(PartyName::parseField);
+    private static final VersionedParser<Text> TRUNCATED_READINGS =
+            new VersionedParser<>(PartyName::parseTruncatedField);
 
-    static ParsedParty parse(@Nullable String text) {
+    /** Returns whether the field counts as truncated only inside a word. */
+    boolean isShort() {
+        return text == null || text.length() < PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
+    }
+
+    static ParsedParty parse(@Nullable String text, int version) {
         boolean mayBeTruncated = text != null && text.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
+        boolean mayEndInsideWord = text != null && text.length() >= 20 && version >= 6;
         return new ParsedParty(
                 text,
-                READINGS.parseField(text),
-                mayBeTruncated ? TRUNCATED_READINGS.parseField(text) : List.of(),
-                LATTICES.parseField(text));
+                READINGS.parseField(text, version),
+                mayBeTruncated || mayEndInsideWord
+                        ? (mayBeTruncated ? TRUNCATED_READINGS : READINGS).parseField(text, version)
+                        : List.of(),
+                LATTICES.parseField(text, version),
+                version);
     }
 }

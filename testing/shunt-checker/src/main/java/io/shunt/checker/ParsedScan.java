@@ -13,23 +13,25 @@ record ParsedScan(
         List<String> hsCodes,
         List<String> unNumbers,
         List<String> origins,
-        List<String> destinations) {
-    private static final CachingParser<Text> DESCRIPTIONS = new CachingParser<>(Text::parseField);
-    private static final CachingParser<NaiveLattice> LATTICES = new CachingParser<>(NaiveLattice::parseDescription);
-    private static final CachingParser<String> HS_CODES = new CachingParser<>(NaiveCodes::parseHsCodes);
-    private static final CachingParser<String> UN_NUMBERS = new CachingParser<>(NaiveCodes::parseUnNumbers);
+        List<String> destinations,
+        int version) {
+    private static final VersionedParser<Text> DESCRIPTIONS = new VersionedParser<>(Text::parseField);
+    private static final VersionedParser<NaiveLattice> LATTICES = new VersionedParser<>(NaiveLattice::parseDescription);
+    private static final VersionedParser<String> HS_CODES = new VersionedParser<>(NaiveCodes::parseHsCodes);
+    private static final VersionedParser<String> UN_NUMBERS = new VersionedParser<>(NaiveCodes::parseUnNumbers);
     private static final CachingParser<String> COUNTRIES = new CachingParser<>(NaiveCodes::parseCountries);
 
-    static ParsedScan parse(Scan scan) {
+    static ParsedScan parse(Scan scan, int version) {
         return new ParsedScan(
                 scan,
-                ParsedParty.parse(scan.shipper()),
-                ParsedParty.parse(scan.consignee()),
-                DESCRIPTIONS.parseField(scan.description()),
-                LATTICES.parseField(scan.description()),
-                HS_CODES.parseField(scan.hsCode()),
-                UN_NUMBERS.parseField(scan.unNumber()),
+                ParsedParty.parse(scan.shipper(), version),
+                ParsedParty.parse(scan.consignee(), version),
+                DESCRIPTIONS.parseField(scan.description(), version),
+                LATTICES.parseField(scan.description(), version),
+                HS_CODES.parseField(scan.hsCode(), version),
+                UN_NUMBERS.parseField(scan.unNumber(), version),
                 COUNTRIES.parseField(scan.origin()),
-                COUNTRIES.parseField(scan.destination()));
+                COUNTRIES.parseField(scan.destination()),
+                version);
     }
 }

@@ -29,32 +29,44 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
             foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS));
     private static final Set<String> ALL_TRAILING =
             foldWords(List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, TRAILING_FORMS));
+    private static final Set<String> FIELD_LEADING = addShortWords(ALL_LEADING);
+    private static final Set<String> FIELD_TRAILING = addShortWords(ALL_TRAILING);
     private static final Set<String> LABEL_LEADING = foldWords(
             List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS, WordLists.TITLES, WordLists.SALUTATIONS));
     private static final Set<String> TITLES = foldWords(List.of(WordLists.TITLES));
     private static final Set<String> SUFFIXES = foldWords(List.of(WordLists.SUFFIXES));
 
     /** Returns the readings of a shipper or consignee, and those with a comma also stripped. */
-    static List<Text> parseField(String source) {
-        return addStrippedReadings(Text.parseField(source));
+    static List<Text> parseField(String source, int version) {
+        return addStrippedReadings(Text.parseTexts(listGuesses(source, version)));
+    }
+
+    private static Stream<String> listGuesses(String source, int version) {
+        return NaiveAddressing.listFieldTexts(source, version)
+                .flatMap(text -> NaiveDecodings.listDecodingsAndGuesses(text, version));
     }
 
     /** Returns the readings that a truncated name is compared with. */
-    static List<Text> parseTruncatedField(String source) {
+    static List<Text> parseTruncatedField(String source, int version) {
         return addStrippedReadings(Text.parseTexts(
-                Stream.concat(NaiveDecodings.listDecodingsAndGuesses(source), NaiveDecodings.listCutTexts(source))));
+                Stream.concat(listGuesses(source, version), NaiveDecodings.listCutTexts(source, version))));
     }
 
     private static List<Text> addStrippedReadings(List<Text> readings) {
         return Stream.concat(
                         readings.stream(),
-                        readings.stream().filter(Text::hasComma).flatMap(text -> stripAffixes(text).stream()))
+                        readings.stream()
+                                .filter(Text::hasComma)
+                                .flatMap(text ->
+                                        stripAffixes(text)
+                                                .filter(stripped -> stripped.getLength() < text.getLength())
+                                                .stream()))
                 .distinct()
                 .toList();
     }
 
-    static Stream<Text> expandVariants(Text reading) {
-        return locateAllForms(reading).flatMap(name -> name.listVariants().stream());
+    static Stream<Text> expandVariants(Text reading, int version) {
+        return locateAllForms(reading).flatMap(name -> name.listVariants(version).stream());
     }
 
     /** Returns the variants that lie within a core. */
@@ -82,8 +94,8 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     /** Returns the orders of a long name whose start a truncated field may be. */
-    static Stream<Text> expandLongName(Text reading) {
-        if (reading.getLength() < 24) {
+    static Stream<Text> expandLongName(Text reading, int version) {
+        if (reading.getLength() < (version >= 6 ? 17 : 24)) {
             return Stream.empty();
         }
         PartyName name = locateForms(reading, ALL_LEADING, ALL_TRAILING);
@@ -95,28 +107,35 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     /** Returns whether {@code name} is all of {@code field}, apart from legal forms. */
-    static boolean isWholeName(Text field, Text name) {
+    static boolean isWholeName(Text field, Text name, int version) {
         if (field.getLength() == name.getLength() && field.containsInverted(name)) {
             return true;
         }
+        Set<String> leadingForms = version >= 6 ? FIELD_LEADING : ALL_LEADING;
         return field.contains(name)
-                && findStarts(field, ALL_LEADING, field.getLength()).stream()
+                && findStarts(field, leadingForms, field.getLength()).stream()
                         .anyMatch(start -> field.hasAt(name, start)
-                                && locateForms(field, ALL_LEADING, ALL_TRAILING)
+                                && locateForms(field, leadingForms, version >= 6 ? FIELD_TRAILING : ALL_TRAILING)
                                         .ends
                                         .contains(start + name.getLength()));
     }
 
-    static boolean isTruncation(Text field, Text longName) {
+    static boolean isTruncation(Text field, Text longName, boolean mustEndInsideWord) {
         return field.characters().contains(longName.characters().substring(0, MIN_TRUNCATED_LENGTH))
                 && findStarts(field, LABEL_LEADING, field.getLength()).stream()
-                        .anyMatch(start ->
-                                field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
+                        .anyMatch(start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH
+                                && field.isStartOf(longName, start)
+                                && !(mustEndInsideWord && longName.boundaries().get(field.getLength() - start)));
     }
 
     static boolean hasCommonFormOrConjunction(Text reading) {
         return locateForms(reading, COMMON, COMMON).getCore().getLength() < reading.getLength()
                 || findFirstConjunction(reading) < reading.getLength();
+    }
+
+    static boolean isInCore(Text reading, int offset) {
+        PartyName name = locateForms(reading, ALL_LEADING, ALL_TRAILING);
+        return name.starts.last() <= offset && offset < name.ends.first();
     }
 
     static boolean hasLeadingForm(Text reading) {
@@ -164,7 +183,7 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
         return whole.slice(starts.last(), ends.first());
     }
 
-    private List<Text> listVariants() {
+    private List<Text> listVariants(int version) {
         List<Text> variants = new ArrayList<>();
         int hardStart = starts.descendingSet().stream()
                 .filter(whole.hardGaps()::get)
@@ -176,6 +195,11 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
             variants.add(whole.slice(hardStart, end));
         }
         Text core = getCore();
+        if (version >= 6 && ends.size() > 1 && core.getLength() >= 5) {
+            Text joined = whole.slice(starts.last(), ends.higher(ends.first()));
+            joined.hardGaps().clear(core.getLength());
+            variants.add(joined);
+        }
         if (!whole.hasComma()) {
             variants.add(whole);
         }
@@ -191,7 +215,7 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     private static void addPersonalVariants(Text name, List<Text> variants) {
-        Text rest = removeSuffixes(name);
+        Text rest = removeSuffixes(name, SUFFIXES);
         if (rest.getLength() < name.getLength() && rest.hasHardGap()) {
             variants.add(rest);
         }
@@ -200,24 +224,24 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
 
     private static Optional<Text> stripAffixes(Text name) {
         return name.splitAtCommas().stream()
-                .map(section -> removeTitles(removeSuffixes(section)))
+                .map(section -> removeTitles(removeSuffixes(section, SUFFIXES), TITLES))
                 .filter(section -> section.getLength() > 0)
                 .reduce(Text::joinWithComma);
     }
 
-    private static Text removeSuffixes(Text name) {
+    static Text removeSuffixes(Text name, Set<String> suffixes) {
         return name.findCuts().stream()
-                .filter(cut -> SUFFIXES.contains(name.characters().substring(cut)))
+                .filter(cut -> suffixes.contains(name.characters().substring(cut)))
                 .findFirst()
-                .map(cut -> removeSuffixes(name.slice(0, cut)))
+                .map(cut -> removeSuffixes(name.slice(0, cut), suffixes))
                 .orElse(name);
     }
 
-    private static Text removeTitles(Text name) {
+    static Text removeTitles(Text name, Set<String> titles) {
         return name.findCuts().reversed().stream()
-                .filter(cut -> TITLES.contains(name.characters().substring(0, cut)))
+                .filter(cut -> titles.contains(name.characters().substring(0, cut)))
                 .findFirst()
-                .map(cut -> removeTitles(name.slice(cut, name.getLength())))
+                .map(cut -> removeTitles(name.slice(cut, name.getLength()), titles))
                 .orElse(name);
     }
 
@@ -236,7 +260,17 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
         return sections.get(1).joinWithComma(sections.getFirst());
     }
 
-    private static Set<String> foldWords(List<List<String>> lists) {
+    private static Set<String> addShortWords(Set<String> forms) {
+        return forms.stream()
+                .flatMap(form -> Stream.of(
+                        form,
+                        form.replace("company", "co"),
+                        form.replace("limited", "ltd"),
+                        form.replace("company", "co").replace("limited", "ltd")))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    static Set<String> foldWords(List<List<String>> lists) {
         return lists.stream()
                 .flatMap(List::stream)
                 .flatMap(word -> Text.parseReadings(word).stream())

@@ -1,5 +1,7 @@
 package io.shunt.checker;
 
+import java.util.stream.Stream;
+
 /** A variant of a {@code party} item, and how much of a field it must cover. */
 record PartyPattern(Text name, Scope scope) {
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
@@ -9,7 +11,14 @@ record PartyPattern(Text name, Scope scope) {
         WHOLE_NAME,
         TRUNCATED,
         EDITED,
-        SPLIT
+        EDITED_PERSON,
+        SPLIT,
+        WIDELY_SPLIT,
+        UNSPACED
+    }
+
+    int getMinEditedLength() {
+        return scope == Scope.EDITED_PERSON ? 3 : 5;
     }
 
     boolean matches(ParsedParty field) {
@@ -20,10 +29,22 @@ record PartyPattern(Text name, Scope scope) {
         return switch (scope) {
             case TOKENS ->
                 field.readings().stream().anyMatch(text -> text.contains(name) || text.containsInverted(name));
-            case WHOLE_NAME -> field.readings().stream().anyMatch(text -> PartyName.isWholeName(text, name));
-            case EDITED -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasEdited(text, name));
-            case SPLIT -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasSplit(text, name));
-            case TRUNCATED -> field.truncatedReadings().stream().anyMatch(text -> PartyName.isTruncation(text, name));
+            case WHOLE_NAME ->
+                field.readings().stream()
+                        .filter(text -> text.contains(name) || text.containsInverted(name))
+                        .flatMap(text -> field.version() >= 6 ? NaiveAddressing.listAddressees(text) : Stream.of(text))
+                        .anyMatch(text -> PartyName.isWholeName(text, name, field.version()));
+            case EDITED, EDITED_PERSON ->
+                field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasEdited(text, name, getMinEditedLength()));
+            case SPLIT -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasSplit(text, name, 1));
+            case WIDELY_SPLIT ->
+                field.readings().stream()
+                        .anyMatch(text ->
+                                NaiveFuzzyNames.hasSplit(text, name, 1) || NaiveFuzzyNames.hasSplit(text, name, 2));
+            case UNSPACED -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasUnspaced(text, name));
+            case TRUNCATED ->
+                field.truncatedReadings().stream()
+                        .anyMatch(text -> PartyName.isTruncation(text, name, field.isShort()));
         };
     }
 

@@ -96,7 +96,7 @@ final class ResultCheck {
                 sweep.where() == null ? null : NaiveConditions.parse(sweep.where(), content.matchingVersion());
         List<Row> selectedRows = table.findRows(sweep);
         selectedRows.removeIf(row -> clocks.isCertainlyBefore(query.getEnd(), row.sent)
-                || (where != null && !where.matches(ParsedScan.parse(row.scan), Map.of())));
+                || (where != null && !where.matches(ParsedScan.parse(row.scan, content.matchingVersion()), Map.of())));
         Predicate<Row> isRequired = row -> clocks.isCertainlyBefore(row.confirmed, query.getStart());
         sweepCoverage = new SweepCoverage(
                 selectedRows.size(), selectedRows.stream().filter(isRequired).count());

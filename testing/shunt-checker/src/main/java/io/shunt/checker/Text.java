@@ -23,8 +23,8 @@ record Text(
     private static final UnicodeSet SOUND_MARKS = new UnicodeSet("[[:M:]ﾞﾟ]").freeze();
 
     /** Returns the readings of each decoding and guess of a scan's field, also with a period instead of each superscript digit. */
-    static List<Text> parseField(String source) {
-        return parseTexts(NaiveDecodings.listDecodingsAndGuesses(source));
+    static List<Text> parseField(String source, int version) {
+        return parseTexts(NaiveDecodings.listDecodingsAndGuesses(source, version));
     }
 
     static List<Text> parseTexts(Stream<String> decodings) {

@@ -57,6 +57,24 @@ final class WordLists {
     static final List<String> TITLES = splitWords("""
             dr dra frau herr ing lic miss mlle mme mr mrs ms prof sir sr sra
             """);
+    static final List<String> FURTHER_TITLES = splitWords("""
+            capt dame dipl doctor dott engr haji hajji hon lady lord madam madame messrs mister monsieur mullah mx
+            professor rev senor senora shaikh sheikh shri signor smt the to
+            """);
+
+    static final List<String> POSITIONS = splitWords("""
+            cbe ceo cfo chairman chairwoman cpa director generaldirector generalmanager kbe llb llm manager
+            managingdirector mba mbe mp obe owner president proprietor qc secretary
+            """);
+
+    static final List<String> LEGAL_WORD_GROUPS =
+            splitWords("company,co corporation,corp incorporated,inc limited,ltd");
+
+    static final List<String> SHORT_WORDS = splitWords("""
+            assn bros co corp ctr dept dev eng engg ent equip exp gen grp hldg hldgs imp inc ind indl inds inst int
+            intl lab labs ltd mfg mgmt natl org svcs sys tech trdg univ
+            """);
+
     static final List<String> SALUTATIONS = splitWords("al attn das der die el il la le les messrs the to");
     static final List<String> SUFFIXES = splitWords("""
             2nd 3rd 4th esq filho fils hijo ii iii iv jnr jr jun junior md neto phd sen senior snr sobrinho sr v vi

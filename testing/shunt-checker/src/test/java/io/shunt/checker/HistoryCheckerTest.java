@@ -129,7 +129,7 @@ class HistoryCheckerTest {
         changes.add(ChangeRecord.ofMatcherUpgrade(4));
         changes.add(new ChangeRecord(createChange("later", "FR"), 5, 90, 4));
         Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P")
-                .shipper("Quorvane Intl")
+                .shipper("Quorvane A. International")
                 .origin("GB")
                 .build();
         QueryResult template = engine.screen(List.of(scan));

@@ -47,7 +47,7 @@ class NaiveMatcherTest {
             AB & Sons              | Sons               | false
             TARVELLI, Osvin        | Osvin Tarvelli     | true
             Osvin Tarvelli         | Mr TARVELLI, Osvin | true
-            TARVELLI, Osvin        | Osvin P. Tarvelli  | false
+            TARVELLI, Osvin        | Osvin Pau Tarvelli | false
             Großmann & Søn         | GROSSMANN AND SON  | true
             Grossmann and Son      | Großmann & Søn     | true
             Großmann & Søn         | Grossmann Son      | true
@@ -197,7 +197,7 @@ class NaiveMatcherTest {
                     .build();
             List<Rule> expected = rules.stream()
                     .filter(rule -> NaiveConditions.parse(rule.conditions(), NaiveMatcher.LATEST_VERSION)
-                            .matches(ParsedScan.parse(scan), SCORES))
+                            .matches(ParsedScan.parse(scan, NaiveMatcher.LATEST_VERSION), SCORES))
                     .toList();
             assertThat(matcher.findMatches(scan, SCORES)).isNotEmpty().isEqualTo(expected);
         }

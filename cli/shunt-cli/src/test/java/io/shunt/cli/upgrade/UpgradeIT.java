@@ -54,7 +54,7 @@ class UpgradeIT {
     private static final List<String> STATIONS = List.of("intake-0", "intake-1", "intake-2");
 
     /** Only this release's matcher finds {@link #MATCHER_RULE} in this shipper. */
-    private static final String MATCHER_SHIPPER = "Quorvane Intl";
+    private static final String MATCHER_SHIPPER = "Quorvane A. International";
 
     private static final Rule MATCHER_RULE = new Rule(
             "matcher",

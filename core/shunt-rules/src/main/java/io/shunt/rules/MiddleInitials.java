@@ -1,0 +1,36 @@
+package io.shunt.rules;
+
+import java.util.regex.Pattern;
+
+/** Removes the initials between two words of a {@code shipper} or {@code consignee}, as "Initials" in docs/matching-specification.md defines. */
+final class MiddleInitials {
+    /** A damaged word has marks and symbols in place of its letters. */
+    private static final Pattern INITIALS =
+            Pattern.compile("(?<=WORD{2})\\h++(?:[\\p{Lu}\\p{Ll}](?:\\.\\h*+|\\h++)){1,2}(?=WORD{2})"
+                    .replace("WORD", "[a-zA-Z?[\\P{ASCII}&&\\H]]"));
+
+    private MiddleInitials() {}
+
+    static String removeInitials(String text) {
+        // The test spares most names the pattern.
+        for (int index = 3; index + 2 < text.length(); index++) {
+            if (isSpace(text.charAt(index - 1))
+                    && (text.charAt(index + 1) == '.'
+                            || isSpace(text.charAt(index + 1))
+                            || Character.isSurrogate(text.charAt(index)))
+                    && !isPunctuation(text.charAt(index - 2))
+                    && !isPunctuation(text.charAt(index))) {
+                return INITIALS.matcher(text).replaceAll(" ");
+            }
+        }
+        return text;
+    }
+
+    private static boolean isSpace(char character) {
+        return character == ' ' || character == '\t' || (character >= 0x80 && !Character.isLetter(character));
+    }
+
+    private static boolean isPunctuation(char character) {
+        return character == '.' || character == ',' || character == '&' || character == '-';
+    }
+}
