@@ -151,7 +151,13 @@ class NameMatchTest {
                         "Particles",
                         PersonalNames.PARTICLES,
                         "Word groups",
-                        WordVariants.GROUPS)
+                        WordVariants.GROUPS,
+                        "Short forms",
+                        WordVariants.ABBREVIATIONS,
+                        "Further titles",
+                        Addressing.FURTHER_TITLES,
+                        "Positions",
+                        Addressing.POSITIONS)
                 .forEach((heading, entries) -> {
                     String list = page.substring(page.indexOf("### " + heading)).split("```", -1)[1];
                     assertThat(list.strip().split("\\s+")).containsExactlyInAnyOrderElementsOf(entries);
