@@ -126,10 +126,11 @@ public final class CatalogReplica implements Component {
                 new DivergenceDetector(context, log, stateMachine, this::update),
                 barrier);
         activator = new Activator(replica);
-        requestServer = new RequestServer(replica, activator, compileExecutor, maxHeapBytes);
+        matcherUpgrade = new MatcherUpgrade(replica, compileExecutor, this::update);
+        requestServer = new RequestServer(replica, activator, matcherUpgrade, compileExecutor, maxHeapBytes);
         versionServer = new VersionServer(replica, activator::getStagedChange);
         workerRelay = new WorkerRelay(replica);
-        matcherUpgrade = new MatcherUpgrade(replica);
+
         plannedChanges = new PlannedChanges(replica);
         proposalScheduler = new ProposalScheduler(replica, requestServer::submitRequest);
         slowLeaderDetector = new SlowLeaderDetector(replica, requestServer::hasLargeRequest);
@@ -137,6 +138,7 @@ public final class CatalogReplica implements Component {
         exchange = new TopologyExchange(context.loop());
         subscription = new TopologySubscription(context, onNewTopology, this::hasOwnAddress);
         Metrics metrics = context.metrics();
+        metrics.registerGauge("catalog_matcher_upgrade_refused", () -> matcherUpgrade.isRefused() ? 1 : 0);
         pinCounter = metrics.getCounter("catalog_pin_requests_total");
         metrics.registerGauge("catalog_leader", () -> replica.isLeader() ? 1 : 0);
         metrics.registerGauge(
@@ -361,6 +363,10 @@ public final class CatalogReplica implements Component {
         return CatalogMessages.getAddress(new Topology(topology), replica.node().nodeId())
                         .hashCode()
                 == addressHash;
+    }
+
+    MatcherUpgrade getMatcherUpgrade() {
+        return matcherUpgrade;
     }
 
     private void update() {

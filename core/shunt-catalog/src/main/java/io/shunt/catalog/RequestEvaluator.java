@@ -14,6 +14,7 @@ import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.StagedChange;
+import io.shunt.catalog.history.UpgradeSizes;
 import io.shunt.catalog.history.VersionDeltaBuilder;
 import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.proposal.ProposalEvaluator;
@@ -60,6 +61,7 @@ final class RequestEvaluator {
     /** Leaves a margin for the other fields of the response. */
     private static final int MAX_PREVIEW_BYTES = Limits.MAX_REQUEST_BYTES - (1 << 20);
 
+    private final UpgradeSizes upgradeSizes;
     private final RuleTable table;
     private final EventLoop clock;
     private final HistoryLimits limits;
@@ -88,6 +90,7 @@ final class RequestEvaluator {
             BiFunction<CatalogState, ClusterState, CatalogGeneration> createNextGeneration) {
         this.createNextGeneration = createNextGeneration;
         this.limits = limits;
+        this.upgradeSizes = upgradeSizes;
         this.table = table;
         this.clock = clock;
     }
@@ -159,7 +162,11 @@ final class RequestEvaluator {
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
         var evaluator = new RequestEvaluator(
-                table.getTable(state, getBaseVersion(state, request)).copy(), clock, limits, createNextGeneration);
+                upgradeSizes,
+                table.getTable(state, getBaseVersion(state, request)).copy(),
+                clock,
+                limits,
+                createNextGeneration);
         return () -> evaluator.evaluate(state, request);
     }
 
@@ -273,6 +280,10 @@ final class RequestEvaluator {
                 state.topology(),
                 TopologyChanges.apply(
                         state.topology(), TokenExpiry.addCreationTime(request.getHeader(), clock.wallTimeMillis())));
+        if (request.getHeader().hasFinalizeUpgrade()) {
+            upgradeSizes.checkFinalization(
+                    state, table, Topology.getClusterVersion(topology), request.getChangeCache());
+        }
         SecondOperator.checkOperatorCount(state.topology(), topology);
         topology = SecondOperator.removeRevokedRequests(state.topology(), topology);
         String guardedChange = SecondOperator.describeGuardedChange(state.topology(), topology);

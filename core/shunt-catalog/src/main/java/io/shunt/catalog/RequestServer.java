@@ -67,6 +67,7 @@ final class RequestServer {
     private final Activator activator;
     private final RequestEvaluator evaluator;
     private final BackgroundExecutor compileExecutor;
+    private final MatcherUpgrade matcherUpgrade;
 
     /** Unlike the versions that workers fetch, responses take memory in addition to the history. */
     private final BlobTransfers responseBlobs;
@@ -137,12 +138,19 @@ final class RequestServer {
         }
     }
 
-    RequestServer(ReplicaContext replica, Activator activator, BackgroundExecutor compileExecutor, long maxHeapBytes) {
+    RequestServer(
+            ReplicaContext replica,
+            Activator activator,
+            MatcherUpgrade matcherUpgrade,
+            BackgroundExecutor compileExecutor,
+            long maxHeapBytes) {
+        this.matcherUpgrade = matcherUpgrade;
         this.activator = activator;
         this.compileExecutor = compileExecutor;
         this.replica = replica;
         turns = new EpochTurns(replica::canChangePlacement, this::update);
         evaluator = new RequestEvaluator(
+                matcherUpgrade.getSizes(),
                 replica.table(),
                 replica.getLoop(),
                 HistoryLimits.createForHeap(maxHeapBytes),
@@ -468,7 +476,7 @@ final class RequestServer {
     private boolean awaitsMatcher(CatalogRequest request, CatalogResponse response) {
         return (request.hasFinalizeUpgrade() || request.hasRestoreBackupPage())
                 && !response.hasFailure()
-                && MatcherUpgrade.isPending(replica.getState());
+                && matcherUpgrade.isPending();
     }
 
     private void awaitBarrier(Call call, CatalogResponse response) {

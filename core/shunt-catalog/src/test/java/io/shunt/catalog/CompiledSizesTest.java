@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.ForwardedRequest;
 import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.rules.CompiledRules;
+import io.shunt.rules.MatchingVersion;
 import io.shunt.rules.RuleIndex;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,7 @@ class CompiledSizesTest {
 
             assertThat(version.getCompiledBytes())
                     .isEqualTo(ruleById.values().stream()
-                            .mapToLong(other -> CompiledRules.measureRule(other, Long.MAX_VALUE))
+                            .mapToLong(other -> CompiledRules.measureRule(other, MatchingVersion.V5, Long.MAX_VALUE))
                             .sum());
             appendVersion(version, step % 5 == 0 ? 0 : version.getCompiledBytes());
         }

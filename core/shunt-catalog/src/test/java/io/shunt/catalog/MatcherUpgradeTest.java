@@ -3,10 +3,15 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.Rule;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.RowMatcher;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
@@ -16,6 +21,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetDelta;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.rules.CompiledRules;
 import io.shunt.rules.DeltaIndex;
 import io.shunt.rules.MatchingVersion;
 import java.time.Duration;
@@ -26,7 +32,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MatcherUpgradeTest {
     private static final int[] SCORES = {0};
@@ -47,7 +57,7 @@ class MatcherUpgradeTest {
 
         assertThat(cluster.pin("coordinator-0"))
                 .extracting(Pin::ruleVersion, Pin::matchingVersion)
-                .containsExactly(2L, 5);
+                .containsExactly(2L, 6);
     }
 
     @Test
@@ -96,7 +106,7 @@ class MatcherUpgradeTest {
             }
         }
 
-        assertThat(pins).extracting(Pin::matchingVersion).containsExactly(3, 5);
+        assertThat(pins).extracting(Pin::matchingVersion).containsExactly(3, 6);
         assertThat(verdictsByVersion).isEqualTo(Map.of(1L, Set.of(Verdict.CLEAR), 2L, Set.of(Verdict.BLOCK)));
         assertThat(cluster.workerById.values()).allMatch(worker -> worker.getNewestVersion() == 2);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules())
@@ -140,6 +150,75 @@ class MatcherUpgradeTest {
                                 .build())
                         .getMatchingVersion())
                 .containsExactly(3, MatchingVersion.LATEST.getNumber());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3_000})
+    void refusesTheFinalizationUntilTheRulesFitUnderTheNewMatcher(int nameCount) {
+        TestCluster unfinalized = TestCluster.createUnfinalized(3, 1);
+        Rule list = createGrowingRule(nameCount);
+        unfinalized.change(List.of(list, TestCluster.createRule("ivory", "ivory")), List.of());
+        setMaxBytes(unfinalized, 1_000 + CompiledRules.measureRule(list, MatchingVersion.V5, Long.MAX_VALUE));
+
+        unfinalized.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setFinalizeUpgrade(ProtocolVersions.V0_6)
+                        .build(),
+                ErrorCode.LIMIT_EXCEEDED,
+                "under matching_version=6");
+
+        assertThat(unfinalized.topologyById.values())
+                .noneMatch(topology -> topology.getState().getClusterVersion() == ProtocolVersions.V0_6);
+        unfinalized.change(List.of(createGrowingRule(0)), List.of());
+        unfinalized.finalizeUpgrade();
+        assertThat(unfinalized.pin("coordinator-0").matchingVersion()).isEqualTo(6);
+    }
+
+    /** A restore, or a change during the finalization, can leave such rules in a finalized cluster. */
+    @Test
+    void keepsTheOldMatcherWhileTheRulesDoNotFitUnderTheNewOne() {
+        setMaxBytes(cluster, 1);
+        commitOldVersionAndBlockAppends();
+        resumeAppends();
+        setMaxBytes(cluster, 1);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.upsert("ivory")).isEqualTo(2);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.pin("coordinator-0"))
+                .extracting(Pin::ruleVersion, Pin::matchingVersion)
+                .containsExactly(2L, 3);
+        cluster.assertRefused(
+                CatalogRequest.newBuilder()
+                        .setFinalizeUpgrade(ProtocolVersions.V0_6)
+                        .build(),
+                ErrorCode.LIMIT_EXCEEDED,
+                "delete rules");
+
+        setMaxBytes(cluster, 1 << 20);
+        cluster.upsert("tusk");
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.pin("coordinator-0"))
+                .extracting(Pin::ruleVersion, Pin::matchingVersion)
+                .containsExactly(4L, 6);
+    }
+
+    private static void setMaxBytes(TestCluster target, long maxBytes) {
+        target.replicaById
+                .values()
+                .forEach(replica -> replica.getMatcherUpgrade().getSizes().setMaxBytes(maxBytes));
+    }
+
+    /** Matching version 6 indexes more combinations of these words. */
+    private static Rule createGrowingRule(int nameCount) {
+        Stream<String> names = IntStream.range(0, nameCount).mapToObj(index -> "Osk" + index + " Holding Industries");
+        return new Rule(
+                "list",
+                Action.BLOCK,
+                "",
+                Conditions.builder()
+                        .party(Stream.concat(names, Stream.of("Osk")).toArray(String[]::new))
+                        .build());
     }
 
     /** Commits and activates a first version without a matching version, as 0.3.0 stored it. */

@@ -18,6 +18,7 @@ import io.shunt.catalog.distribution.RuleSubscription;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.RuleChanges;
 import io.shunt.catalog.history.RuleTable;
+import io.shunt.catalog.history.UpgradeSizes;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.Sha256;
@@ -55,6 +56,7 @@ class RuleChangeTest {
     void refusesAChangePastTheLimitOfVersions() {
         CatalogState state = CatalogState.createEmpty();
         var evaluator = new RequestEvaluator(
+                new UpgradeSizes(),
                 new RuleTable(),
                 cluster.getLoop("catalog-0"),
                 HistoryLimits.createForHeap(4L << 30),

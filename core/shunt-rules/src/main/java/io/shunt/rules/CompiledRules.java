@@ -56,9 +56,13 @@ public final class CompiledRules {
     }
 
     /** Returns what {@link #add(Rule, long)} returns, whichever scorer {@code rule} names. */
-    public static long measureRule(Rule rule, long maxBytes) {
+    public static long measureRule(Rule rule, MatchingVersion version, long maxBytes) {
         String scorer = Objects.requireNonNullElse(rule.conditions().scorer(), Conditions.DEFAULT_SCORER);
-        return new CompiledRules(List.of(scorer), 1).add(rule, maxBytes);
+        return new CompiledRules(List.of(scorer), version, 1).add(rule, maxBytes);
+    }
+
+    public MatchingVersion getMatchingVersion() {
+        return version;
     }
 
     public long getHeapBytes() {

@@ -1,5 +1,6 @@
 package io.shunt.cli.cluster;
 
+import io.shunt.api.Limits;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
@@ -173,8 +174,7 @@ public final class ClusterCommand {
     void finalizeUpgrade(@Mixin ConnectionOptions connection) throws IOException {
         try (ShuntClient client = connection.createClient()) {
             FleetStatus status = StatusCommand.readStatus(client);
-            int version =
-                    client.getAdmin().finalizeUpgrade(Duration.ofSeconds(30)).join();
+            int version = client.getAdmin().finalizeUpgrade(Limits.MAX_DEADLINE).join();
             if (version > status.getClusterVersion()) {
                 getOut().printf("Raised the cluster version from %d to %d%n", status.getClusterVersion(), version);
                 if (status.getRuleVersion() > 0) {

@@ -62,6 +62,8 @@ public final class Activator {
     /** Applies instead if it gives more, as for a few rules with long lists. */
     private static final long TIMEOUT_PER_BYTE_NANOS = 800;
 
+    private static final long TIMEOUT_PER_COMPILED_BYTE_NANOS = 400;
+
     /** A version whose change was staged has the rest of that timeout, but at least this. */
     private static final long MIN_STAGED_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
@@ -260,9 +262,13 @@ public final class Activator {
         VersionInfo info = stored.getInfo();
         int compiledRuleCount =
                 info.getMatchingVersion() != 0 ? info.getRuleCount() : info.getAddedCount() + info.getModifiedCount();
+        // The delta of a new matcher is empty, although workers compile every rule again.
+        long compiledBytes = info.getMatchingVersion() != 0 ? stored.getCompiledBytes() : 0;
         return Math.max(
                 TIMEOUT_PER_RULE_NANOS * compiledRuleCount,
-                TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size());
+                Math.max(
+                        TIMEOUT_PER_BYTE_NANOS * stored.getDelta().size(),
+                        TIMEOUT_PER_COMPILED_BYTE_NANOS * compiledBytes));
     }
 
     private void activateVersion(long version) {

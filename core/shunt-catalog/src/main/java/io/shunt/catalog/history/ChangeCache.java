@@ -36,7 +36,8 @@ public final class ChangeCache {
     }
 
     /** Everything in a state that a change's command depends on. */
-    private record Base(long version, ByteString contentHash, boolean isRestoring, ClusterState topology) {
+    private record Base(
+            long version, ByteString contentHash, int matchingVersion, boolean isRestoring, ClusterState topology) {
         List<String> getScorerNames() {
             return topology.getScorerNamesList();
         }
@@ -60,11 +61,20 @@ public final class ChangeCache {
     /** Returns or throws what {@code evaluateChange} does, which runs only if the base differs from that of the last call. */
     RuleChanges.Evaluation getEvaluation(
             CatalogState state, long baseVersion, Supplier<RuleChanges.Evaluation> evaluateChange) {
-        var newBase = new Base(baseVersion, state.getContentHash(baseVersion), state.restoring(), state.topology());
+        var newBase = new Base(
+                baseVersion,
+                state.getContentHash(baseVersion),
+                baseVersion == 0 ? 0 : state.getMatchingVersion(baseVersion),
+                state.restoring(),
+                state.topology());
         if (!newBase.equals(base)) {
             if (base != null && !base.getScorerNames().equals(newBase.getScorerNames())) {
                 // An upsert may name a removed scorer.
                 compiledBytesByUpsert.clear();
+            }
+            if (base != null && base.matchingVersion() != newBase.matchingVersion()) {
+                compiledBytesByUpsert.clear();
+                compiledBytesByStoredRule.clear();
             }
             base = null;
             evaluation = null;

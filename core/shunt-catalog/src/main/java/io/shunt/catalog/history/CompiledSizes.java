@@ -18,7 +18,7 @@ public final class CompiledSizes {
     static final long MAX_RULE_BYTES = 128 << 20;
 
     /** Refuses a contrived change long before it fills a version, because other changes wait while it compiles. */
-    private static final long MAX_EXPANSION = 30;
+    private static final long MAX_EXPANSION = 40;
 
     /** A worker holds the active version while it builds the next, which takes about twice the size of the result. */
     public static final long MAX_VERSION_BYTES = 576 << 20;
@@ -26,7 +26,7 @@ public final class CompiledSizes {
     /** A change that adds at most this may use the reserve, so that an urgent ban fits into a full catalog. */
     private static final long MAX_SMALL_GROWTH_BYTES = 64 << 10;
 
-    private static final long RESERVE_BYTES = 32 << 20;
+    static final long RESERVE_BYTES = 32 << 20;
 
     private final RuleTable base;
     private final CompiledRules upserts;
@@ -104,7 +104,9 @@ public final class CompiledSizes {
                 .mapToLong(rule -> cache.measureStoredRule(
                         rule,
                         () -> CompiledRules.measureRule(
-                                CatalogCodec.decodeRule(rule), MAX_VERSION_BYTES + RESERVE_BYTES)))
+                                CatalogCodec.decodeRule(rule),
+                                upserts.getMatchingVersion(),
+                                MAX_VERSION_BYTES + RESERVE_BYTES)))
                 .sum();
     }
 
