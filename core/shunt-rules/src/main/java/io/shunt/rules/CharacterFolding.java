@@ -49,8 +49,8 @@ final class CharacterFolding {
     private static final Pattern DELIMITERS = Pattern.compile("[\\p{P}&&[^.]]");
     private static final Normalizer2 NFKD = Normalizer2.getNFKDInstance();
 
-    /** Its elements are immutable, so a race only repeats their computation. */
-    private static final @Nullable Folded[] CACHE = new Folded[Character.MIN_SUPPLEMENTARY_CODE_POINT];
+    /** Covers the four planes with letters. Its elements are immutable, so a race only repeats their computation. */
+    private static final @Nullable Folded[] CACHE = new Folded[4 * Character.MIN_SUPPLEMENTARY_CODE_POINT];
 
     private CharacterFolding() {}
 
