@@ -84,6 +84,7 @@ final class RequestEvaluator {
     }
 
     RequestEvaluator(
+            UpgradeSizes upgradeSizes,
             RuleTable table,
             EventLoop clock,
             HistoryLimits limits,
