@@ -8,4 +8,4 @@
 
 **Tests.** `AssertedRulesTest.catalogThatLostItsRulesStartsANewHistoryOnlyWithBaseVersionZero`.
 
-**Cost.** Starting a new history takes one more option.
+**Cost.** Starting a new history takes one more option. The set-up of an earlier reproduction, a stale import after a new history, is therefore refused. A copy with `--base-version 0` passes.

@@ -36,6 +36,10 @@ A change asserts its diff and a set of unchanged rules. `ChangeIntent` stores th
 `ChangeSequenceTest` runs 150 random steps of two analysts for each seed: edits, merges, files, reverts and rollbacks, direct, proposed and scheduled. Each version must have the rules that its author asserted,
 and drop none that was written after its base. An edit's approval may fail only if one of its rules was written. 300 seeds passed, and CI runs 12. `-Dshunt.changeSeedCount` sets the number.
 
+On the code before the change, all 12 seeds fail.
+
+On three shared cores, one run each, with 190,000 rules: a source's unchanged import took 6.1 s, and its proposal with one more rule 5.0 s. Upserting them all unchanged took 2.6 s, and modifying them all 7.2 s. The old code was not timed.
+
 ## Remainder
 
 A `delete` names its rule, and removes it whatever it holds. A direct import that repeats a rule does not protect it from a revert.
