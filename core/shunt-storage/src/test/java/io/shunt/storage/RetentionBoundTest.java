@@ -179,10 +179,10 @@ class RetentionBoundTest {
         cluster.waitUntilAllReady();
         Map<RowKey, Instant> timeByKey = new HashMap<>();
         Set<RowKey> unexpiredKeys = new HashSet<>();
-        for (int step = 0; step < 40; step++) {
+        for (int step = 0; step < 60; step++) {
             int index = random.nextInt(4);
-            switch (random.nextInt(10)) {
-                case 0, 1, 2 -> {
+            switch (random.nextInt(16)) {
+                case 0, 1, 2, 3, 4 -> {
                     int station = random.nextInt(3) == 0 ? 4 : 0;
                     Instant time = cluster.getTime().minusSeconds(random.nextInt(2) * (long) random.nextInt(400));
                     EncodedScan scan = cluster.createScan(station, time);
@@ -191,8 +191,8 @@ class RetentionBoundTest {
                         unexpiredKeys.add(scan.key());
                     }
                 }
-                case 3 -> {
-                    Duration retention = Duration.ofSeconds(20L << random.nextInt(6));
+                case 5, 6, 7 -> {
+                    Duration retention = Duration.ofSeconds(random.nextBoolean() ? 20 : 20L << random.nextInt(6));
                     if (retention.toMillis() > cluster.topology.getState().getRetentionMillis()) {
                         cluster.increaseRetention(retention);
                     } else {
@@ -200,13 +200,13 @@ class RetentionBoundTest {
                                 cluster.topology.getState().toBuilder().setRetentionMillis(retention.toMillis()));
                     }
                 }
-                case 4 -> cluster.nodeIdsWithoutCatalog.add(TestCluster.getId(index));
-                case 5 -> {
+                case 8, 9 -> cluster.nodeIdsWithoutCatalog.add(TestCluster.getId(index));
+                case 10 -> {
                     reconnectCatalog();
                     cluster.restart(index, random.nextInt(3) == 0 ? new MemoryDisk() : cluster.get(index).disk);
                     cluster.waitUntilAllReady();
                 }
-                case 6 -> {
+                case 11 -> {
                     reconnectCatalog();
                     restartWithSlowClocks();
                 }
@@ -215,6 +215,13 @@ class RetentionBoundTest {
             Instant retainedFrom =
                     cluster.getTime().minusMillis(cluster.topology.getState().getRetentionMillis());
             unexpiredKeys.removeIf(key -> timeByKey.get(key).isBefore(retainedFrom.plusSeconds(1)));
+            long watermarkSecond = IntStream.range(0, 4)
+                    .mapToLong(member -> cluster.get(member).getMetric("storage_watermark_seconds"))
+                    .max()
+                    .orElseThrow();
+            assertThat(unexpiredKeys)
+                    .as("scans that a watermark covers after step=%d", step)
+                    .noneMatch(key -> timeByKey.get(key).getEpochSecond() < watermarkSecond);
         }
         reconnectCatalog();
         cluster.runFor(Duration.ofSeconds(7));
