@@ -12,4 +12,4 @@ A second status, such as "ready but unverified", was rejected. Restarts, replace
 
 **Tests.** `TableTest.nodeIsReadyOnlyAfter…`, `nodeServesWhileItVerifies…` and `acceptedLossIncludesTheDamageOfTables`, and both scripts.
 
-**Cost.** Each start reads every table once, so `cluster up` and each batch of a rolling restart take that much longer.
+**Cost.** Each start reads every table once, so each batch of a rolling restart takes that much longer. `cluster up` returns once the nodes serve, and names those that are still verifying.

@@ -407,7 +407,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /** The node serves meanwhile, but no restart, replacement or change of members may rely on its disk yet. */
     private @Nullable String describeVerification() {
         long tableCount = scrubber.countUnverifiedTables();
-        return tableCount == 0 ? null : "verifying scans: %d tables remain".formatted(tableCount);
+        return tableCount == 0 ? null : VERIFYING_PREFIX + "scans: %d tables remain".formatted(tableCount);
     }
 
     @Override

@@ -132,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
         commandByNodeId.put(nodeId, command);
     }
 
-    /** Waits until the nodes are warm and have caught up. It fails at once if one of them exits. */
+    /** Waits until the nodes are warm and have caught up, but not for the verification of their tables. It fails at once if one of them exits. */
     public void awaitReady(Collection<String> nodeIds, Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<String, ProcessFile.Entry> entries = readEntries();
@@ -140,7 +140,7 @@ public final class LocalCluster implements AutoCloseable {
         while (true) {
             for (String nodeId : List.copyOf(unreadyIds)) {
                 requireProcess(nodeId, entries);
-                if (readStatus(nodeId).equals(StatusFile.READY)) {
+                if (StatusFile.isServing(readStatus(nodeId))) {
                     unreadyIds.remove(nodeId);
                 }
             }

@@ -61,6 +61,7 @@ import io.shunt.worker.scoring.ScorerAdapter;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -413,7 +414,8 @@ public final class NodeAssembly implements Component {
         return components.stream()
                 .map(Component::getUnreadyReason)
                 .filter(Objects::nonNull)
-                .findFirst()
+                // A verification is the reason only if the node serves.
+                .min(Comparator.comparing(reason -> reason.startsWith(VERIFYING_PREFIX)))
                 .orElse(null);
     }
 }

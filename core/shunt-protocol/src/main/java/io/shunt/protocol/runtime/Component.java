@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A single-threaded state machine of a node. It does no I/O of its own, and only the event loop calls it. */
 public interface Component {
+    /** Starts the unready reason of a component that already serves, but on whose disk no restart or replacement may rely yet. */
+    String VERIFYING_PREFIX = "verifying ";
+
     /** Called once, after the first {@link #onTopology} and before any message. */
     default void start() {}
 

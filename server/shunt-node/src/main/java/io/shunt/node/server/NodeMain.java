@@ -112,11 +112,11 @@ public final class NodeMain {
         do {
             server.checkRelease();
             String status = server.readStatus();
-            if (status.equals(StatusFile.READY)) {
+            boolean isServing = StatusFile.isServing(status);
+            if (isServing) {
                 server.checkClusterFile();
             }
-            if (!warmUp.pollIsFinished(status.equals(StatusFile.READY), server::countWorkItems, System.nanoTime())
-                    && status.equals(StatusFile.READY)) {
+            if (!warmUp.pollIsFinished(isServing, server::countWorkItems, System.nanoTime()) && isServing) {
                 status = WARMING_UP;
             }
             if (!status.equals(writtenStatus) && writeStatus(options, status, !status.equals(loggedStatus))) {

@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import io.shunt.protocol.runtime.Component;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +11,11 @@ public final class StatusFile {
     public static final String READY = "ready";
 
     private StatusFile() {}
+
+    /** Returns whether the node serves. It may still be verifying its disk, which can take minutes. */
+    public static boolean isServing(String status) {
+        return status.equals(READY) || status.startsWith(Component.VERIFYING_PREFIX);
+    }
 
     public static String read(Path statusFile) throws IOException {
         try {
