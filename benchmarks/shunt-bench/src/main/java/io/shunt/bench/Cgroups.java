@@ -85,6 +85,14 @@ final class Cgroups {
         Files.writeString(burstFile, cores == 0 ? "0" : quota);
     }
 
+    /** Returns the time for which the node's limit has held it back, summed over the processors. */
+    double readThrottledSeconds(String nodeId) {
+        Path file = root.resolve(nodeId).resolve("cpu.stat");
+        return isVersion1
+                ? OperatingSystem.readColumn(file, "throttled_time ", 1) / 1e9
+                : OperatingSystem.readColumn(file, "throttled_usec ", 1) / 1e6;
+    }
+
     /** An idle node yields a processor at once to any other, which a low weight alone does only after a time slice. */
     void setIdle(String nodeId, boolean isIdle) throws IOException {
         Files.writeString(root.resolve(nodeId).resolve("cpu.idle"), isIdle ? "1" : "0");

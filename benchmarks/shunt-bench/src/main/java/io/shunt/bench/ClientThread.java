@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class ClientThread implements AutoCloseable {
 
     static final long STALL_PROBE_NANOS = MILLISECONDS.toNanos(50);
 
-    private record QueuedEvent(HistoryWriter writer, Event event) {}
+    private record QueuedEvent(Consumer<Event> sink, Event event) {}
 
     private final NettyEventLoop loop;
     private final Metrics loopMetrics = new Metrics();
@@ -92,13 +93,20 @@ final class ClientThread implements AutoCloseable {
         return failedCount.sum();
     }
 
-    /** Starts a history in {@code file}. {@code originNanos} is a value of {@link System#nanoTime}. */
-    Session openSession(Path file, RowPredictor predictor, long originNanos) throws IOException {
+    /**
+     * Starts a history in {@code file}.
+     *
+     * @param originNanos a value of {@link System#nanoTime}
+     * @param observer also receives the events, on the writer's thread
+     */
+    Session openSession(Path file, RowPredictor predictor, long originNanos, Consumer<Event> observer)
+            throws IOException {
         var writer = new HistoryWriter(Files.newOutputStream(file), predictor);
         writers.add(writer);
+        Consumer<Event> sink = writer.andThen(observer);
         return new Session(
                 loop,
-                event -> enqueueEvent(new QueuedEvent(writer, event)),
+                event -> enqueueEvent(new QueuedEvent(sink, event)),
                 NettyEventLoop.convertSystemTime(originNanos));
     }
 
@@ -139,7 +147,7 @@ final class ClientThread implements AutoCloseable {
             Thread.sleep(WRITE_INTERVAL);
             events.drainTo(batch);
             for (QueuedEvent queued : batch) {
-                queued.writer().accept(queued.event());
+                queued.sink().accept(queued.event());
                 sentCount.add(queued.event() instanceof Event.QuerySent ? 1 : 0);
                 failedCount.add(queued.event() instanceof Event.QueryFailed ? 1 : 0);
             }

@@ -6,8 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.shunt.workload.Node;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
+import io.shunt.workload.profile.HostSamples;
+import io.shunt.workload.profile.HostSamples.MachineSample;
+import io.shunt.workload.profile.HostSamples.RoleSample;
+import io.shunt.workload.profile.LoadRecorder;
 import io.shunt.workload.report.Measurements;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +35,11 @@ final class HostMonitor {
     private static final int PROGRESS_INTERVAL_SECONDS = 5;
     private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(10);
 
-    private record Reading(long timeNanos, Map<Node, Double> cpuSeconds, double ownCpuSeconds, double stealSeconds) {}
+    private record Reading(long timeNanos, Map<Node, Double> cpuSeconds, double ownCpuSeconds, MachineSample machine) {
+        double getStealSeconds() {
+            return machine.cpuS().getOrDefault(MachineSample.STEAL, 0.0);
+        }
+    }
 
     private final Workload workload;
     private final HostNodes nodes;
@@ -38,6 +47,7 @@ final class HostMonitor {
     private final long originNanos;
     private final List<Reading> readings = new ArrayList<>();
     private final Map<Long, List<CompletableFuture<Map<String, Double>>>> counterReadings = new TreeMap<>();
+    private final Map<Long, CompletableFuture<Map<String, RoleSample>>> roleReadings = new TreeMap<>();
 
     /** {@code originNanos} is the end of warm-up, as a value of {@link System#nanoTime}. */
     HostMonitor(Workload workload, HostNodes nodes, @Nullable LoadGenerator load, long originNanos) {
@@ -62,6 +72,8 @@ final class HostMonitor {
             if (counterTimes.contains(timeNanos)) {
                 counterReadings.put(
                         timeNanos, readCounters(RESUME_TIMEOUT.plusNanos(workload.getEndNanos() - timeNanos)));
+                // Reading every thread takes long enough to delay this second's reading.
+                roleReadings.put(timeNanos, CompletableFuture.supplyAsync(nodes::readRoleSamples));
             }
             if (timeNanos % SECOND_NANOS != 0 && timeNanos != workload.durationNanos()) {
                 continue;
@@ -79,7 +91,7 @@ final class HostMonitor {
                         timeNanos / SECOND_NANOS,
                         computeCores(reported, reading, _ -> true),
                         (reading.ownCpuSeconds() - reported.ownCpuSeconds()) / getElapsedSeconds(reported, reading),
-                        (reading.stealSeconds() - reported.stealSeconds()) / getElapsedSeconds(reported, reading),
+                        (reading.getStealSeconds() - reported.getStealSeconds()) / getElapsedSeconds(reported, reading),
                         load == null ? "" : load.describeProgress()));
                 reported = reading;
             }
@@ -118,10 +130,26 @@ final class HostMonitor {
                 rackCores,
                 peakRssMibByRole,
                 load != null ? last.ownCpuSeconds() - first.ownCpuSeconds() : 0,
-                last.stealSeconds() - first.stealSeconds(),
+                last.getStealSeconds() - first.getStealSeconds(),
                 nodes.readSlowRequests(),
                 faults,
                 warnings);
+    }
+
+    /** Call it after the load has finished. */
+    HostSamples createSamples() {
+        Map<Long, Map<String, RoleSample>> roleSamples = new TreeMap<>();
+        roleReadings.forEach((timeNanos, reading) -> roleSamples.put(timeNanos, reading.join()));
+        List<LoadRecorder> recorders = load == null ? List.of() : load.listRecorders();
+        return new HostSamples(
+                readings.stream().map(Reading::machine).toList(),
+                roleSamples,
+                recorders.stream()
+                        .flatMap(recorder -> recorder.createSamples().stream())
+                        .toList(),
+                recorders.stream()
+                        .flatMap(recorder -> recorder.getTraces().stream())
+                        .toList());
     }
 
     private List<CompletableFuture<Map<String, Double>>> readCounters(Duration timeout) {
@@ -143,7 +171,7 @@ final class HostMonitor {
                 timeNanos,
                 cpuSeconds,
                 OperatingSystem.readCpuSeconds(ProcessHandle.current()),
-                OperatingSystem.readStealSeconds());
+                OperatingSystem.readMachineSample(Path.of("/proc"), timeNanos));
     }
 
     private double computeCores(Reading start, Reading end, Predicate<Node> filter) {

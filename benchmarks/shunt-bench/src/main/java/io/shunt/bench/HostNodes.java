@@ -13,6 +13,7 @@ import io.shunt.workload.Node;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultTarget;
+import io.shunt.workload.profile.HostSamples.RoleSample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,6 +91,13 @@ final class HostNodes implements FaultTarget, AutoCloseable {
 
     NodeMeter getMeter(Node node) {
         return getProcess(node).getMeter();
+    }
+
+    Map<String, RoleSample> readRoleSamples() {
+        Map<String, RoleSample> samples = new HashMap<>();
+        processes.forEach(
+                (node, process) -> samples.merge(node.role().getLabel(), process.readRoleSample(), RoleSample::add));
+        return samples;
     }
 
     List<SlowRequest> readSlowRequests() throws IOException {

@@ -215,7 +215,8 @@ final class HostRun implements AutoCloseable {
                         loadClock == null
                                 ? null
                                 : loadClock.findMaxErrorNanos(startNanos, originNanos + workload.getEndNanos()),
-                        measurements));
+                        measurements,
+                        monitor.createSamples()));
     }
 
     /** Returns the value of {@link System#nanoTime} at {@code startTime}. */

@@ -15,10 +15,13 @@ import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
+import io.shunt.workload.load.TracingCaller;
+import io.shunt.workload.profile.LoadRecorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +44,7 @@ final class LoadGenerator implements AutoCloseable {
     private final double peakScansPerSecond;
     private final List<ClientThread> threads = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
+    private final Map<ClientThread, LoadRecorder> recorderByThread = new LinkedHashMap<>();
     private final List<Gateway> gateways = new ArrayList<>();
     private final ClientThread controlThread = new ClientThread("control");
     private final @Nullable ShuntClient controlClient;
@@ -143,17 +147,26 @@ final class LoadGenerator implements AutoCloseable {
 
     /** Starts the drivers. {@code originNanos} is the end of warm-up, as a value of {@link System#nanoTime}. */
     void start(ScanGenerator generator, long originNanos, RunFiles files) throws IOException {
+        Workload workload = generator.getWorkload();
         var predictor = new RowPredictor(generator);
         List<LoadDriver> drivers = new ArrayList<>();
         for (Client client : clients) {
-            Session session =
-                    client.thread().openSession(files.getLoadHistoryFile(client.index()), predictor, originNanos);
-            drivers.add(new LoadDriver(generator, client.index(), session, client.caller()));
+            LoadRecorder recorder = recorderByThread.computeIfAbsent(client.thread(), _ -> new LoadRecorder(workload));
+            Session session = client.thread()
+                    .openSession(
+                            files.getLoadHistoryFile(client.index()),
+                            predictor,
+                            originNanos,
+                            recorder.createObserver());
+            Caller caller = plan.samplesTraces()
+                    ? new TracingCaller(client.caller(), workload.createRandom("traces", client.index()))
+                    : client.caller();
+            drivers.add(new LoadDriver(generator, client.index(), session, caller));
             loadCompletions.add(client.thread().callOnLoop(drivers.getLast()::start));
         }
         streamAllThreads().forEach(ClientThread::startStallProbe);
         if (controlClient != null) {
-            Session session = controlThread.openSession(files.getControlHistoryFile(), predictor, originNanos);
+            Session session = controlThread.openSession(files.getControlHistoryFile(), predictor, originNanos, _ -> {});
             var driver = new ControlDriver(generator, session, controlClient);
             CompletableFuture<Void> changes = controlThread.callOnLoop(
                     () -> driver.start(firstVersion, LoadDriver.createChangeListener(drivers)));
@@ -164,6 +177,11 @@ final class LoadGenerator implements AutoCloseable {
 
     Stream<CompletableFuture<Map<String, Double>>> readCounters() {
         return threads.stream().flatMap(ClientThread::readCounters);
+    }
+
+    /** Call it after {@link #finish}. */
+    List<LoadRecorder> listRecorders() {
+        return List.copyOf(recorderByThread.values());
     }
 
     long getMaxStallNanos() {

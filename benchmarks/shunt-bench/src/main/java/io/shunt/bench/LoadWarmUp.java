@@ -14,6 +14,8 @@ import io.shunt.workload.load.Caller;
 import io.shunt.workload.load.ControlDriver;
 import io.shunt.workload.load.LoadDriver;
 import io.shunt.workload.load.Session;
+import io.shunt.workload.load.TracingCaller;
+import io.shunt.workload.profile.LoadRecorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,12 +74,14 @@ final class LoadWarmUp {
             var generator = new ScanGenerator(workload, Instant.now());
             var predictor = new RowPredictor(generator);
             long originNanos = System.nanoTime();
-            Session session = thread.openSession(Path.of("/dev/null"), predictor, originNanos);
+            Session session = thread.openSession(
+                    Path.of("/dev/null"), predictor, originNanos, new LoadRecorder(workload).createObserver());
             var control = new ControlDriver(
-                    generator, thread.openSession(Path.of("/dev/null"), predictor, originNanos), client);
+                    generator, thread.openSession(Path.of("/dev/null"), predictor, originNanos, _ -> {}), client);
             CompletableFuture<Void> changes =
                     thread.callOnLoop(() -> control.start(firstVersion, (_, _) -> changeCount.incrementAndGet()));
-            thread.callOnLoop(new LoadDriver(generator, 0, session, Caller.of(client))::start)
+            var caller = new TracingCaller(Caller.of(client), workload.createRandom("traces", 0));
+            thread.callOnLoop(new LoadDriver(generator, 0, session, caller)::start)
                     .join();
             changes.join();
         }

@@ -1,13 +1,16 @@
 package io.shunt.bench;
 
 import io.shunt.launcher.FaultControl;
+import io.shunt.workload.profile.HostSamples.ThreadTimes;
 import io.shunt.workload.report.Measurements;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +22,12 @@ final class NodeMeter {
         /** Includes the scorer processes, even those that have ended. */
         final Map<ProcessHandle, Double> cpuSecondsByProcess = new HashMap<>();
 
+        final ThreadMeter threads;
         Map<String, Double> metrics = Map.of();
 
         Incarnation(ProcessHandle process) {
             this.process = process;
+            threads = new ThreadMeter(Path.of("/proc/" + process.pid() + "/task"));
         }
     }
 
@@ -51,6 +56,13 @@ final class NodeMeter {
                 .flatMap(incarnation -> incarnation.cpuSecondsByProcess.values().stream())
                 .mapToDouble(Double::doubleValue)
                 .sum();
+    }
+
+    /** Omits the scorer processes. */
+    synchronized Map<String, ThreadTimes> readThreadTimes() {
+        return incarnations.stream()
+                .flatMap(incarnation -> incarnation.threads.readTimes().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, ThreadTimes::add));
     }
 
     synchronized double readPeakRssMib() {

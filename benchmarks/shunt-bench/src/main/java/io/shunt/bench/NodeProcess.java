@@ -8,6 +8,7 @@ import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.node.server.StatusFile;
 import io.shunt.workload.Fault;
+import io.shunt.workload.profile.HostSamples.RoleSample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,12 @@ final class NodeProcess {
         return meter;
     }
 
+    /** Any thread may call it. */
+    RoleSample readRoleSample() {
+        Cgroups cgroups = environment.cgroups();
+        return new RoleSample(1, cgroups == null ? 0 : cgroups.readThrottledSeconds(nodeId), meter.readThreadTimes());
+    }
+
     /** Runs {@code action} after the earlier ones. The other methods may be called from an action only. */
     synchronized void submit(Action action) {
         lastAction = lastAction.thenRunAsync(
@@ -107,6 +114,7 @@ final class NodeProcess {
         }
         meter.readCpuSeconds();
         meter.readPeakRssMib();
+        meter.readThreadTimes();
         isPaused = false;
         isRestarting = !limitsStart;
         cluster.findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly);

@@ -1,5 +1,6 @@
 package io.shunt.bench;
 
+import io.shunt.workload.profile.HostSamples;
 import io.shunt.workload.report.Measurements;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ record RunFiles(Path directory) {
             int hostIndex,
             long maxStallNanos,
             @Nullable Long clockErrorNanos,
-            Measurements measurements) {}
+            Measurements measurements,
+            HostSamples samples) {}
 
     static boolean isHostResultFile(Path file) {
         return String.valueOf(file.getFileName()).matches("host-\\d+\\.json");

@@ -24,7 +24,10 @@ public record RunPlan(
         List<Host> hosts,
         long auditRowCount,
         long clockUncertaintyMs) {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
+
+    /** The key in {@code settings} that makes a sample of the queries ask for their traces. */
+    public static final String TRACES_SETTING = "traces";
 
     /** A host with its share of the nodes. */
     public record Host(String name, List<String> nodeIds, boolean sendsLoad) {}
@@ -38,6 +41,10 @@ public record RunPlan(
 
     public Workload parseWorkload() {
         return WorkloadParser.parse(workloadJson, Map.of());
+    }
+
+    boolean samplesTraces() {
+        return settings.containsKey(TRACES_SETTING);
     }
 
     List<Integer> getLoadHostIndexes() {

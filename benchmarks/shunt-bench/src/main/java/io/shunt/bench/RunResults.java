@@ -11,6 +11,8 @@ import io.shunt.workload.fault.FaultSchedule;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.HistoryReader;
 import io.shunt.workload.history.RowPredictor;
+import io.shunt.workload.profile.ProfiledHost;
+import io.shunt.workload.profile.TimeProfiler;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Measurements;
 import io.shunt.workload.report.Report;
@@ -90,9 +92,20 @@ final class RunResults {
                 .mapToObj(index ->
                         "host " + index + " left no result, so CPU time, counters and the work ratio lack its nodes")
                 .toList();
+        List<ProfiledHost> hosts = resultByHost.values().stream()
+                .map(result -> {
+                    RunPlan.Host host = plan.hosts().get(result.hostIndex());
+                    return new ProfiledHost(host.name(), host.nodeIds(), result.samples());
+                })
+                .toList();
+        Workload workload = plan.parseWorkload();
         return measurements
                 .merge(Measurements.ofWarnings(warnings))
-                .completeReport(plan.parseWorkload(), checked, feedViolations);
+                .completeReport(
+                        workload,
+                        checked,
+                        feedViolations,
+                        new TimeProfiler(workload, hosts, measurements.faults()).createProfiles());
     }
 
     /** Checks the histories without the other hosts' results, against the faults that the seed alone determines. */

@@ -9,6 +9,7 @@ import io.shunt.workload.WorkloadClusters;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.generator.ArrivalSchedule;
 import io.shunt.workload.generator.ScanGenerator;
+import io.shunt.workload.profile.TimeProfile;
 import io.shunt.workload.report.Json;
 import io.shunt.workload.report.Report;
 import java.io.IOException;
@@ -96,6 +97,13 @@ class TwoLoadHostsIT {
                         .sum())
                 .isEqualTo(countScheduledQueries(workload, workload.clients().count()));
         assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0 && summary.rowsAnswered() > 0);
+        List<TimeProfile.LoadGroup> loadGroups =
+                report.timeProfiles().getFirst().loadGroups();
+        assertThat(loadGroups.subList(loadGroups.size() - 2, loadGroups.size()).stream()
+                        .flatMap(group -> group.classes().values().stream())
+                        .mapToLong(load -> load.latencyMs().count())
+                        .sum())
+                .isEqualTo(countScheduledQueries(workload, workload.clients().count()));
         assertThatThrownBy(() -> Benchmark.merge(outputDirectories.subList(0, 2)))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("host-2.json");

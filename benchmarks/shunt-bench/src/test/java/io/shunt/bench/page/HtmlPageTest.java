@@ -98,6 +98,7 @@ class HtmlPageTest {
                 List.of(),
                 List.of(Report.Miss.createUntraced(0, "belt", 1, 1, 0, "", "OVERLOADED", "<b>", "")),
                 List.of(new FaultMark(0, 0, "<b>", 0, 1, false, List.of("<b>"))),
-                new Report.Series(Map.of("belt", series), List.of(List.of(0.0))));
+                new Report.Series(Map.of("belt", series), List.of(List.of(0.0))),
+                List.of());
     }
 }

@@ -30,6 +30,10 @@ final class PlanOptions {
             description = "Stored rows to sweep after the run, from evenly spaced windows. Default: ${DEFAULT-VALUE}.")
     private long auditRowCount = 10_000;
 
+    // Off by default, because traces cost the coordinators CPU time. See journal/decisions/time-profile.md.
+    @Option(names = "--traces", description = "Traces a sample of the queries, and prints where their time went.")
+    private boolean samplesTraces;
+
     /** Runs the workload with all its nodes and clients on this host. */
     Report runLocally(
             Stack stack,
@@ -57,6 +61,9 @@ final class PlanOptions {
         }
         Map<String, String> settings = options.getSettings();
         settings.put("cpu_limits", cpuLimits.name().toLowerCase(Locale.ROOT));
+        if (samplesTraces) {
+            settings.put(RunPlan.TRACES_SETTING, "on");
+        }
         if (hosts.size() > 1) {
             settings.put("hosts", Integer.toString(hosts.size()));
         }

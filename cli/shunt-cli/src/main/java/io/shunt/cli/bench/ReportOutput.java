@@ -5,6 +5,7 @@ import static io.shunt.bench.page.Formats.formatRanking;
 import static io.shunt.bench.page.Formats.formatRatio;
 import static io.shunt.bench.page.Formats.formatShare;
 
+import io.shunt.bench.RunPlan;
 import io.shunt.bench.page.Formats;
 import io.shunt.cli.TextTable;
 import io.shunt.workload.report.Report;
@@ -97,6 +98,14 @@ public final class ReportOutput {
                 checked.laggedRows(),
                 checked.auditedRows(),
                 checked.violations());
+        if (report.settings().containsKey(RunPlan.TRACES_SETTING)) {
+            report.timeProfiles().forEach(profile -> output.print(ProfileTables.formatProfile(profile)));
+        } else {
+            report.timeProfiles().stream()
+                    .limit(1)
+                    .filter(run -> run.loadGroups().size() > 1)
+                    .forEach(run -> output.print(ProfileTables.formatLoadGroups(run)));
+        }
         output.flush();
         PrintWriter errors = commandLine.getErr();
         printWarnings(report, commandLine);

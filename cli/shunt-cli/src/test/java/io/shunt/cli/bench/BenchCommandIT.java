@@ -29,8 +29,8 @@ class BenchCommandIT {
     void findsNoViolationUnderEveryKindOfFault() throws IOException {
         Path reportFile = directory.resolve("report.json");
 
-        CommandResult result =
-                runCommand("bench", "--workload", WORKLOAD, "--report", reportFile.toString(), "--check-decisions");
+        CommandResult result = runCommand(
+                "bench", "--workload", WORKLOAD, "--report", reportFile.toString(), "--check-decisions", "--traces");
 
         assertThat(result.exitCode()).as(result.errors()).isZero();
         assertThat(result.errors()).containsPattern("compared [1-9]\\d+ verdicts with the decision feed");
@@ -45,6 +45,7 @@ class BenchCommandIT {
                 .isPositive()
                 .isLessThan(report.cpuS().total());
 
+        assertThat(result.output()).contains("Where the time went in run");
         Path htmlFile = directory.resolve("report.html");
         assertThat(runCommand("report", reportFile.toString(), "--html", htmlFile.toString())
                         .output())

@@ -25,7 +25,7 @@ public final class Json {
         Files.writeString(file, MAPPER.writeValueAsString(value) + "\n");
     }
 
-    /** Also reads the reports of 0.2.0 and 0.3.0, which lack {@code reuse}. */
+    /** Also reads the reports of 0.2.0 and 0.3.0, which lack {@code reuse}, and those up to 0.5.0, which lack {@code time_profiles}. */
     public static <T extends Record> T read(Path file, Class<T> type) throws IOException {
         try {
             JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
@@ -35,6 +35,9 @@ public final class Json {
             if (type == Report.class && object.path("format_version").asInt(0) == 2) {
                 object.put("format_version", Report.FORMAT_VERSION)
                         .set("reuse", MAPPER.valueToTree(Report.Reuse.UNMEASURED));
+            }
+            if (type == Report.class && !object.has("time_profiles")) {
+                object.putArray("time_profiles");
             }
             return MAPPER.treeToValue(object, type);
         } catch (JacksonException e) {

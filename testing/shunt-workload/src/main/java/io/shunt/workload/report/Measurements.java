@@ -4,6 +4,7 @@ import io.shunt.node.fault.SlowRequest;
 import io.shunt.workload.Role;
 import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
+import io.shunt.workload.profile.TimeProfile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,11 +100,12 @@ public record Measurements(
 
     /** Adds these measurements to a report from {@link ReportBuilder#build}. */
     public Report completeReport(Workload workload, Report report) {
-        return completeReport(workload, report, List.of());
+        return completeReport(workload, report, List.of(), List.of());
     }
 
-    /** Also adds {@code otherViolations}, which no history shows. */
-    public Report completeReport(Workload workload, Report report, List<String> otherViolations) {
+    /** Also adds {@code otherViolations}, which no history shows, and {@code timeProfiles}. */
+    public Report completeReport(
+            Workload workload, Report report, List<String> otherViolations, List<TimeProfile> timeProfiles) {
         Map<String, Double> counters = getCounterIncreases(0, report.durationS());
         double cpuSeconds = cpuSecondsByRole.values().stream()
                 .mapToDouble(Double::doubleValue)
@@ -166,7 +168,8 @@ public record Measurements(
                 report.ruleChanges(),
                 misses.selectListedMisses(),
                 faults,
-                new Report.Series(report.series().classes(), rackCores));
+                new Report.Series(report.series().classes(), rackCores),
+                timeProfiles);
     }
 
     private Map<String, Double> computeEngineCpuShares(Map<String, Double> counters) {

@@ -1,6 +1,7 @@
 package io.shunt.workload.report;
 
 import io.shunt.workload.fault.FaultMark;
+import io.shunt.workload.profile.TimeProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settings what distinguishes this run from others of its workload, policy and seed
  * @param workRatio null if the offered rows have no stand-in cost
+ * @param timeProfiles for the run and each window; empty for a simulation
  */
 public record Report(
         int formatVersion,
@@ -41,7 +43,8 @@ public record Report(
         List<Change> ruleChanges,
         List<Miss> misses,
         List<FaultMark> faults,
-        Series series) {
+        Series series,
+        List<TimeProfile> timeProfiles) {
     public static final int FORMAT_VERSION = 3;
 
     public Report {

@@ -12,6 +12,7 @@ import io.shunt.workload.Workload;
 import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.generator.ScanGenerator;
 import io.shunt.workload.history.Event;
+import io.shunt.workload.profile.TimeProfiler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the histories of a run against P1 to P8, and builds its {@link Report}. */
 public final class ReportBuilder {
-    private static final double MAX_SEND_LAG_MS = 10;
     private static final double MIN_REQUIRED_SHARE = 0.25;
     /** Covers a load generator that is behind its schedule, beyond the age of the rows that sweeps select. */
     private static final long LOOKBACK_MARGIN_NANOS = SECONDS.toNanos(10);
@@ -149,15 +149,16 @@ public final class ReportBuilder {
                         .sorted(Comparator.comparingDouble(Report.Miss::atS))
                         .toList(),
                 List.of(),
-                new Report.Series(statistics.run.mapClasses(ClassStatistics::createSeries), List.of()));
+                new Report.Series(statistics.run.mapClasses(ClassStatistics::createSeries), List.of()),
+                List.of());
     }
 
     private List<String> createWarnings() {
         List<String> warnings = new ArrayList<>();
         double sendLagMs = statistics.sendLags.getPercentiles().p999();
-        if (sendLagMs > MAX_SEND_LAG_MS) {
-            warnings.add("send_lag_ms.p999=%s exceeds %s: this run measured the load generator"
-                    .formatted(sendLagMs, MAX_SEND_LAG_MS));
+        if (sendLagMs > TimeProfiler.MAX_SEND_LAG_MS) {
+            warnings.add("send_lag_ms.p999=%s exceeds %s: latencies and misses include the load generator's lag"
+                    .formatted(sendLagMs, TimeProfiler.MAX_SEND_LAG_MS));
         }
         if (loadCheck.checkedQueryCount() == 0) {
             warnings.add("no query has a result, so the checker compared nothing");

@@ -224,7 +224,7 @@ class ReportBuilderTest {
         Report report = buildReport(List.of());
         assertThat(report.classes().get("belt").missed()).isEqualTo(1);
         assertThat(report.violations()).singleElement().asString().startsWith("P6");
-        assertThat(report.warnings()).anyMatch(warning -> warning.contains("measured the load generator"));
+        assertThat(report.warnings()).anyMatch(warning -> warning.contains("the load generator's lag"));
     }
 
     private List<Scan> answerScreen(long atMillis, long latencyMillis, boolean isStored) {
