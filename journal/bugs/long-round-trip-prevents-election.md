@@ -5,10 +5,14 @@ and a ban got `OUTCOME_UNKNOWN` until the delay ended. At 350 ms it was publishe
 
 **Cause.** Ratis abandons a pre-vote after at most 400 ms. [The backoff](slow-fsync-elections.md) counts only real votes, which never start.
 
-**Open.** No fix was tried. Backing off at every failed pre-vote would slow the election after each outage, so it would have to count only late replies. Calls between replicas also time out after 1 s,
-and a follower resets its timeout at each heartbeat, which arrives once per round trip.
+**Fix (N25).** Backing off at every failed pre-vote would slow the election after each outage. `Elections` instead measures each pre-vote's round trip, even if Ratis has abandoned it.
+From 150 ms to the nearest majority, it adds twice that time to both timeouts. A short interval between a leader's requests takes it back. A leader keeps its heartbeat interval.
 
-**Test.** The expected failure `RaftRulesIT.knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout`, at 400 ms.
+**Limit.** Calls between replicas still time out after 1 s.
+
+**Cost.** On such links a failover takes two further round trips. One more field of Ratis is set by reflection.
+
+**Tests.** `RaftRulesIT.candidateWinsAlthoughTheRoundTripExceedsTheInitialTimeout`, which was the expected failure, and `RatisLogIT.changeCommitsAtARoundTripAboveTheInitialElectionTimeout`, at 500 ms.
 
 **Review** of the test's change from 800 ms to 400 ms, by a model that did not write it: accepted, as strict for an expected failure. With today's timeout, replies still take 800 ms, and the assertion is unchanged.
 With `INITIAL_TIMEOUT_MILLIS` raised to 750, the new test reported that the issue was gone, and the old one did not. Once it passes, it proves only 400 ms, so a fix also needs a test at the reported 450 ms and above.

@@ -76,8 +76,11 @@ public final class CatalogReplica implements Component {
     private int addressHash;
     private boolean isCurrent;
 
-    /** Whether this process was current at a seal, or was added by it, so that {@link #known} is valid while the next log starts. */
-    private boolean isCrossingSeal;
+    /**
+     * Whether {@link #known} is valid although the log is not ready: this process was current at a seal or at a failure of its log,
+     * or was added by a seal. The register is in memory, so only a restart loses it.
+     */
+    private boolean keepsAnsweringPins;
 
     /** Witnesses record no activation, so old disks may lack that of their newest version. */
     private long minPinnedVersion;
@@ -315,7 +318,7 @@ public final class CatalogReplica implements Component {
 
     /** A write-back of an epoch that this replica lacks is answered once it has that topology, and for partial pins at once too. */
     private void onPinRequest(Peer coordinator, PinRequest request) {
-        if ((isCurrent || isCrossingSeal)
+        if ((isCurrent || keepsAnsweringPins)
                 && request.getPosition().getEpoch() > known.topology().getEpoch()) {
             if (request.hasStableEpoch() && known.ruleVersion() >= minPinnedVersion) {
                 sendPinReply(coordinator, request);
@@ -333,7 +336,7 @@ public final class CatalogReplica implements Component {
     }
 
     private void answerPin(Peer coordinator, PinRequest request) {
-        if (!(isCurrent || isCrossingSeal) || known.ruleVersion() < minPinnedVersion) {
+        if (!(isCurrent || keepsAnsweringPins) || known.ruleVersion() < minPinnedVersion) {
             return;
         }
         pinCounter.increment();
@@ -381,9 +384,15 @@ public final class CatalogReplica implements Component {
         if (!replica.generations().isSwitching()) {
             mergeState(state);
         }
+        if (wasCurrent && log.getHealth() == ReplicatedLog.Health.FAILED) {
+            keepsAnsweringPins = true;
+        } else if (log.getHealth() == ReplicatedLog.Health.HALTED
+                && !replica.generations().isSwitching()) {
+            keepsAnsweringPins = false;
+        }
         if (isCurrent && !wasCurrent) {
-            minPinnedVersion = isCrossingSeal ? minPinnedVersion : state.getPublishedVersion();
-            isCrossingSeal = false;
+            minPinnedVersion = keepsAnsweringPins ? minPinnedVersion : state.getPublishedVersion();
+            keepsAnsweringPins = false;
         }
         if (isCurrent && (!wasCurrent || state.topology().getEpoch() > announcedEpoch)) {
             announcedEpoch = state.topology().getEpoch();
@@ -444,7 +453,7 @@ public final class CatalogReplica implements Component {
 
         @Override
         public void onLaterGeneration(CatalogPosition position, boolean isSeal) {
-            isCrossingSeal = (isSeal && (isCurrent || isCrossingSeal))
+            keepsAnsweringPins = (isSeal && (isCurrent || keepsAnsweringPins))
                     || replica.generations()
                             .getMonitor()
                             .isProcessOlderThan(position.getTopology().getGeneration());

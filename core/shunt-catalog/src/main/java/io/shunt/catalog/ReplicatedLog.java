@@ -59,6 +59,18 @@ public interface ReplicatedLog extends Component {
         return List.of();
     }
 
+    enum Health {
+        WORKING,
+        /** An I/O error has ended the log's session, and no later one has caught up. */
+        FAILED,
+        /** After {@link #halt}, or while the next generation starts. */
+        HALTED
+    }
+
+    default Health getHealth() {
+        return Health.WORKING;
+    }
+
     /** Returns the free space for the log of a next generation, or 0 while this log has failed. It does not block; any thread may call it. */
     default long getWritableBytes() {
         return Long.MAX_VALUE;

@@ -1,10 +1,13 @@
 package io.shunt.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.TimeDuration;
@@ -13,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * What Ratis's elections lack: a record of the term that this replica won, a way to abandon a candidacy, and a backoff. A
  * vote takes five fsyncs in series, so the maximum timeout doubles with each election that follows a failed one. The
- * winner keeps it, because its commits wait for the same disks. Thread-safe.
+ * winner keeps it, because its commits wait for the same disks. A long round trip to the nearest majority is added to the
+ * timeouts, because a follower gets only one heartbeat in that time. Thread-safe.
  */
 final class Elections {
+    static final long MIN_TIMEOUT_MILLIS = 200;
     static final long INITIAL_TIMEOUT_MILLIS = 400;
     static final long MAX_TIMEOUT_MILLIS = 16 * INITIAL_TIMEOUT_MILLIS;
 
     private static final long NO_TERM = 0;
+
+    /** The initial timeouts cover a shorter round trip. */
+    private static final long MIN_LONG_ROUND_TRIP_MILLIS = 150;
+
+    /** An older round trip may be that of a replica that is now down. */
+    private static final long MAX_ROUND_TRIP_AGE_NANOS = SECONDS.toNanos(3);
 
     private final int peerCount;
     private final Map<String, Long> voteTermByPeer = new HashMap<>();
@@ -28,6 +39,12 @@ final class Elections {
     private long timeoutMillis = INITIAL_TIMEOUT_MILLIS;
     private long undecidedTerm = NO_TERM;
     private long requestCount;
+    private final Map<String, RoundTrip> roundTripByPeer = new HashMap<>();
+    private long roundTripMillis;
+    private long leaderRequestNanos = System.nanoTime();
+    private boolean isLeading;
+
+    private record RoundTrip(long durationNanos, long endNanos) {}
 
     Elections(int peerCount) {
         this.peerCount = peerCount;
@@ -39,7 +56,25 @@ final class Elections {
     }
 
     synchronized long getTimeoutNanos() {
-        return MILLISECONDS.toNanos(timeoutMillis);
+        return MILLISECONDS.toNanos(timeoutMillis + getRoundTripAllowanceMillis());
+    }
+
+    private long getRoundTripAllowanceMillis() {
+        return roundTripMillis < MIN_LONG_ROUND_TRIP_MILLIS ? 0 : 2 * roundTripMillis;
+    }
+
+    /** Called for each answer to a pre-vote, in time or not. */
+    synchronized void onRoundTrip(String peerId, long durationNanos) {
+        long nowNanos = System.nanoTime();
+        roundTripByPeer.put(peerId, new RoundTrip(durationNanos, nowNanos));
+        roundTripByPeer.values().stream()
+                .filter(roundTrip -> nowNanos - roundTrip.endNanos() < MAX_ROUND_TRIP_AGE_NANOS)
+                .mapToLong(RoundTrip::durationNanos)
+                .sorted()
+                .skip((peerCount + 1) / 2 - 1)
+                .findFirst()
+                .ifPresent(majorityNanos -> roundTripMillis = NANOSECONDS.toMillis(majorityNanos));
+        setTimeout(timeoutMillis);
     }
 
     synchronized long getRequestCount() {
@@ -64,6 +99,7 @@ final class Elections {
                 setTimeout(Math.min(2 * timeoutMillis, MAX_TIMEOUT_MILLIS));
             }
             undecidedTerm = term;
+            isLeading = false;
         }
     }
 
@@ -71,6 +107,8 @@ final class Elections {
         voteTermByPeer.merge(peerId, term, Math::max);
         if (term == undecidedTerm && hasWon(term)) {
             undecidedTerm = NO_TERM;
+            isLeading = true;
+            setTimeout(timeoutMillis);
         }
     }
 
@@ -79,6 +117,12 @@ final class Elections {
         interruptRequests(term);
         if (term >= undecidedTerm) {
             undecidedTerm = NO_TERM;
+            // A leader sends its next request only after the reply, so a short interval shows that the link has
+            // recovered.
+            long nowNanos = System.nanoTime();
+            roundTripMillis = Math.min(roundTripMillis, NANOSECONDS.toMillis(nowNanos - leaderRequestNanos));
+            leaderRequestNanos = nowNanos;
+            isLeading = false;
             setTimeout(INITIAL_TIMEOUT_MILLIS);
         }
     }
@@ -102,19 +146,35 @@ final class Elections {
 
     private void setTimeout(long newTimeoutMillis) {
         timeoutMillis = newTimeoutMillis;
-        if (division == null || division.properties().maxRpcTimeoutMs() == timeoutMillis) {
+        long maxMillis = timeoutMillis + getRoundTripAllowanceMillis();
+        // A leader's minimum sets only the interval of its heartbeats.
+        long minMillis = MIN_TIMEOUT_MILLIS + (isLeading ? 0 : getRoundTripAllowanceMillis());
+        if (division == null
+                || (division.properties().maxRpcTimeoutMs() == maxMillis
+                        && division.properties().minRpcTimeoutMs() == minMillis)) {
             return;
         }
-        TimeDuration timeout = TimeDuration.valueOf(timeoutMillis, MILLISECONDS);
+        TimeDuration min = TimeDuration.valueOf(minMillis, MILLISECONDS);
+        // A thread of Ratis may have just read the previous minimum, so the maximum falls below that only at the next
+        // call.
+        TimeDuration max =
+                TimeDuration.valueOf(Math.max(maxMillis, division.properties().minRpcTimeoutMs()), MILLISECONDS);
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-                division.getRaftServer().getProperties(), timeout);
+                division.getRaftServer().getProperties(), max);
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+                division.getRaftServer().getProperties(), min);
+        setProperty(division.properties(), "rpcTimeoutMax", max);
+        setProperty(division.properties(), "rpcTimeoutMin", min);
+    }
+
+    /** Ratis reads these fields at each use, but has no setter. See journal/bugs/slow-fsync-elections.md. */
+    private static void setProperty(DivisionProperties properties, String name, TimeDuration value) {
         try {
-            // Ratis reads this field at each use, but has no setter. See journal/bugs/slow-fsync-elections.md.
-            Field field = division.properties().getClass().getDeclaredField("rpcTimeoutMax");
+            Field field = properties.getClass().getDeclaredField(name);
             field.setAccessible(true);
-            field.set(division.properties(), timeout);
+            field.set(properties, value);
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot set the maximum election timeout of this version of Ratis", e);
+            throw new LinkageError("cannot set %s of this version of Ratis".formatted(name), e);
         }
     }
 }

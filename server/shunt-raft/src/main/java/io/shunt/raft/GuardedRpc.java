@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -127,12 +128,15 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             elections.onElection(request.getCandidateTerm());
             directory.syncLog();
         }
-        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
-                call(request.getServerRequest(), RaftMessage.Builder::setRequestVote, request, () -> {}));
+        String peerId = request.getServerRequest().getReplyId().toStringUtf8();
+        // A pre-vote waits for no disk.
+        LongConsumer onRoundTrip = request.getPreVote() ? nanos -> elections.onRoundTrip(peerId, nanos) : null;
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(channel.call(
+                        peerId, RaftMessage.Builder::setRequestVote, RaftChannel.encode(request), () -> {}, onRoundTrip)
+                .toByteArray());
         if (!reply.getServerReply().getSuccess()) {
             return reply;
         }
-        String peerId = request.getServerRequest().getReplyId().toStringUtf8();
         LogPosition position = RejoinGuard.getCandidatePosition(request);
         if (!request.getPreVote()) {
             gates.passVote(peerId, position);
@@ -236,7 +240,8 @@ final class GuardedRpc implements ServerFactory, RaftServerRpc {
             MessageLite request,
             Runnable onProgress)
             throws IOException {
-        return channel.call(header.getReplyId().toStringUtf8(), kindSetter, RaftChannel.encode(request), onProgress)
+        return channel.call(
+                        header.getReplyId().toStringUtf8(), kindSetter, RaftChannel.encode(request), onProgress, null)
                 .toByteArray();
     }
 

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class RaftChannel implements AutoCloseable {
     private final Set<String> foreignPeerIds = new TreeSet<>();
     private final List<String> peerIds;
     private final Map<Long, Call> callById = new HashMap<>();
+    private final Map<Long, Runnable> replyListenerByCallId = new HashMap<>();
 
     /** One thread for each peer, because Ratis blocks on its disk while it handles a request. */
     private final Map<String, ExecutorService> executorByPeer = new HashMap<>();
@@ -125,9 +127,14 @@ final class RaftChannel implements AutoCloseable {
      * Blocks until the reply arrives. Only Ratis's threads call it.
      *
      * @param onProgress runs on the event loop each time the peer reports that it is receiving or handling the request
+     * @param onRoundTrip gets the nanoseconds until a reply within {@link #CALL_TIMEOUT_NANOS}, even if the call was interrupted
      */
     ByteString call(
-            String peerId, BiConsumer<RaftMessage.Builder, Blob> kindSetter, ByteString request, Runnable onProgress)
+            String peerId,
+            BiConsumer<RaftMessage.Builder, Blob> kindSetter,
+            ByteString request,
+            Runnable onProgress,
+            @Nullable LongConsumer onRoundTrip)
             throws IOException {
         long id = ThreadLocalRandom.current().nextLong();
         CompletableFuture<ByteString> reply = new CompletableFuture<>();
@@ -138,6 +145,11 @@ final class RaftChannel implements AutoCloseable {
                 deadlineNanos.set(System.nanoTime() + CALL_TIMEOUT_NANOS);
                 onProgress.run();
             }));
+            if (onRoundTrip != null) {
+                long sentNanos = loop.nanoTime();
+                replyListenerByCallId.put(id, () -> onRoundTrip.accept(loop.nanoTime() - sentNanos));
+                loop.schedule(CALL_TIMEOUT_NANOS, () -> replyListenerByCallId.remove(id));
+            }
             RaftMessage.Builder message = RaftMessage.newBuilder().setCallId(id);
             kindSetter.accept(message, blobs.offer(id, request));
             send(peer, message);
@@ -199,6 +211,10 @@ final class RaftChannel implements AutoCloseable {
             return null;
         }
         if (raft.hasReply() || raft.getKindCase() == RaftMessage.KindCase.KIND_NOT_SET) {
+            Runnable replyListener = replyListenerByCallId.remove(raft.getCallId());
+            if (replyListener != null) {
+                replyListener.run();
+            }
             endCall(raft.getCallId(), raft.hasReply() ? raft.getReply() : null);
             return null;
         }

@@ -127,7 +127,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public long getWritableBytes() {
-        return failure == null && haltReason == null ? freeBytes : 0;
+        return getHealth() == Health.WORKING ? freeBytes : 0;
+    }
+
+    @Override
+    public Health getHealth() {
+        if (haltReason != null) {
+            return Health.HALTED;
+        }
+        return failure == null ? Health.WORKING : Health.FAILED;
     }
 
     @Override
@@ -238,6 +246,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             if (session != null) {
                 session.fail(reason);
             }
+            // A session that has failed before reports nothing more.
+            context.loop().execute(onStatusChanged);
         }
     }
 

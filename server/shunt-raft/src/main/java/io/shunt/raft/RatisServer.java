@@ -172,7 +172,8 @@ final class RatisServer implements AutoCloseable {
     private static RaftProperties createProperties(Path directory, long snapshotIntervalBytes) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, TimeDuration.valueOf(200, MILLISECONDS));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(
+                properties, TimeDuration.valueOf(Elections.MIN_TIMEOUT_MILLIS, MILLISECONDS));
         RaftServerConfigKeys.Rpc.setTimeoutMax(
                 properties, TimeDuration.valueOf(Elections.INITIAL_TIMEOUT_MILLIS, MILLISECONDS));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, TimeDuration.valueOf(50, MILLISECONDS));

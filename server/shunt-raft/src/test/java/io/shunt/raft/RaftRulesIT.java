@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shunt.raft.ScriptedGroup.ScriptedPeer;
-import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -234,7 +233,7 @@ class RaftRulesIT {
     }
 
     @Test
-    void knownIssueNoCandidateWinsIfTheRoundTripExceedsTheInitialTimeout() {
+    void candidateWinsAlthoughTheRoundTripExceedsTheInitialTimeout() {
         long roundTripMillis = 400;
         Elections elections = group.getSessionField("elections", Elections.class);
         var voteRequestCount = new AtomicInteger();
@@ -249,8 +248,7 @@ class RaftRulesIT {
 
         group.waitUntil(() -> group.isLeader() || voteRequestCount.get() > 20);
 
-        KnownIssue.expectFailure(
-                "is leader", () -> assertThat(group.isLeader()).as("is leader").isTrue());
+        assertThat(group.isLeader()).as("is leader").isTrue();
     }
 
     @Test

@@ -3,8 +3,11 @@ package io.shunt.raft;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.catalog.witness.LogPositions;
+import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.wire.CatalogRequest;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -178,6 +181,43 @@ class RatisLogIT {
         }
 
         assertThat(catalog.addRules("import", 20_000)).isEqualTo(2);
+    }
+
+    @Test
+    void changeCommitsAtARoundTripAboveTheInitialElectionTimeout() throws IOException {
+        startCatalog(3);
+        int leader = catalog.findLeader();
+        for (int index = 0; index < 3; index++) {
+            catalog.getNode(index)
+                    .faults
+                    .setRoundTrip(id ->
+                            id.startsWith("catalog-") ? Duration.ofMillis(500).toNanos() : 0);
+        }
+
+        catalog.stop(leader);
+
+        assertThat(catalog.addRules("second", 1)).isEqualTo(2);
+    }
+
+    @Test
+    void answersPinsWhileAMajorityCannotWriteItsLogs() throws IOException {
+        startCatalog(3);
+        int leader = catalog.findLeader();
+        int[] followers = {(leader + 1) % 3, (leader + 2) % 3};
+        for (int index : followers) {
+            var _ = linkNextSegments(index, "missing/file");
+        }
+        RuleChange change = RuleChange.of(TestCatalog.createRules("import", 30_000), List.of());
+        assertThat(catalog.call(CatalogCodec.encodeChange(change), Duration.ofSeconds(2))
+                        .hasFailure())
+                .isTrue();
+        Arrays.stream(followers).forEach(this::waitUntilFailed);
+
+        catalog.restartCoordinator();
+
+        CatalogRequest pin =
+                CatalogRequest.newBuilder().setGetActiveVersion(true).build();
+        assertThat(catalog.call(pin, Duration.ofSeconds(30)).getVersion()).isEqualTo(1);
     }
 
     @Test
