@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.TokenRole;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +71,21 @@ class UnrelatedWitnessTest {
         cluster.restartOnLog(List.copyOf(cluster.log.commands), List.of());
 
         assertThat(cluster.replicaById.get("catalog-0").getUnreadyReason()).contains("which rule-0 has seen");
+    }
+
+    @Test
+    void nodeRefusesTheTopologyOfALaterGenerationToo() throws IOException {
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        cluster.callSuccessfully(SealTest.createRemoval("catalog-2"));
+
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.witnessStoreById
+                        .get("rule-0")
+                        .readRecord()
+                        .getTopology()
+                        .getCatalogId())
+                .isEqualTo(otherCluster.topologyById.get("catalog-0").getState().getCatalogId());
     }
 
     private void assertHasOnlyOwnToken() {

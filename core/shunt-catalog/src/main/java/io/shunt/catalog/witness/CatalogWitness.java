@@ -90,6 +90,12 @@ public final class CatalogWitness implements Component {
             // A pin can end with it after an announcement has supplied the recorded one.
             return false;
         }
+        // Only a forced recovery can give a catalog other ids than its silent nodes have recorded. They may join
+        // until the operator accepts the loss.
+        if (state.getLineage().getStationsLostAtMillis() == 0
+                && Lineages.areUnrelated(Lineages.listCatalogIds(state), Lineages.listCatalogIds(recorded))) {
+            return true;
+        }
         // Up to 0.3.0, a recovery kept the generation number 0.
         return !Generations.isNewer(state, recorded)
                 || (generation.getNumber() == 0
