@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Releases 0.1.0, 0.2.0 and 0.4.0 wrote the fixtures: a token and 20 versions of two rules each, in a snapshot and the log after it. */
 class StoredFormatIT {
     @ParameterizedTest
-    @CsvSource({"/format-1, fixture, 21", "/format-2, test fixture, 21", "/format-4, test fixture, 20"})
+    @CsvSource({"/format-1, fixture, 21", "/format-2, test fixture, 21", "/format-4, test fixture, 21"})
     void opensLogAndSnapshotOfEarlierFormat(
             String resource, String expectedTokenNames, int expectedHeadVersion, @TempDir Path directory)
             throws Exception {
@@ -53,7 +53,7 @@ class StoredFormatIT {
                             CatalogRequest.newBuilder().setGetTopology(true).build())
                     .getTopology();
 
-            // The leader adds one version to a catalog from before 0.4.0, which activates that release's matcher.
+            // The leader adds one version to a catalog from before 0.5.0, which activates that release's matcher.
             long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
             while (node.readMetric("catalog_head_version") < expectedHeadVersion
                     && System.nanoTime() - deadlineNanos < 0) {

@@ -353,9 +353,9 @@ final class TestCatalog implements AutoCloseable {
         return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
     }
 
-    /** Replaces all rules by one. */
+    /** Starts a new history with one rule. */
     long importRule(String name) {
-        RuleChange change = new RuleChange(createRules(name, 1), List.of(), true, "", null, name, false);
+        RuleChange change = new RuleChange(createRules(name, 1), List.of(), true, "", 0L, name, false);
         return callUntilAnswered(CatalogCodec.encodeChange(change)).getVersion();
     }
 
