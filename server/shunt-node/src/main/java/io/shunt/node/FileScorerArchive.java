@@ -31,6 +31,21 @@ public final class FileScorerArchive implements ScorerArchive {
 
     private record Manifest(int format, List<ScorerConfig> scorers) {}
 
+    /** Which digest of a {@link Version} names a copy. */
+    private enum DigestForm {
+        CURRENT,
+        UNORDERED,
+        LEGACY;
+
+        long getDigest(Version version) {
+            return switch (this) {
+                case CURRENT -> version.digest();
+                case UNORDERED -> version.unorderedDigest();
+                case LEGACY -> version.legacyDigest();
+            };
+        }
+    }
+
     private final Path directory;
 
     public FileScorerArchive(Path directory) {
@@ -38,7 +53,8 @@ public final class FileScorerArchive implements ScorerArchive {
     }
 
     @Override
-    public Version addVersion(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
+    public Version addVersion(List<ScorerConfig> configs, Path baseDirectory) throws IOException {
+        List<ScorerConfig> scorers = SettingsOrder.removeEntries(configs);
         long digest = ScorerDigests.computeDigest(scorers, baseDirectory);
         Optional<Version> archived = Optional.empty();
         try {
@@ -50,12 +66,17 @@ public final class FileScorerArchive implements ScorerArchive {
         List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory, /* isLegacy= */ false);
         return archived.isPresent() && archived.get().scorers().equals(copies)
                 ? archived.get()
-                : copyVersion(scorers, baseDirectory, /* isLegacy= */ false);
+                : copyVersion(scorers, baseDirectory, DigestForm.CURRENT);
     }
 
     @Override
     public void addLegacyVersion(Version version) throws IOException {
-        copyVersion(version.scorers(), version.baseDirectory(), /* isLegacy= */ true);
+        copyVersion(version.scorers(), version.baseDirectory(), DigestForm.LEGACY);
+    }
+
+    /** Records that the unordered digest of {@code version}, which is another worker's copy under that digest, stands for its order. */
+    Version addUnorderedVersion(Version version) throws IOException {
+        return copyVersion(version.scorers(), version.baseDirectory(), DigestForm.UNORDERED);
     }
 
     /** Returns the scorers with the class paths of their copies. Under a legacy digest, no worker has the names of data files. */
@@ -74,8 +95,9 @@ public final class FileScorerArchive implements ScorerArchive {
         return copies;
     }
 
-    private synchronized Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, boolean isLegacy)
+    private synchronized Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, DigestForm form)
             throws IOException {
+        boolean isLegacy = form == DigestForm.LEGACY;
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
         DurableFiles.createDirectories(stagingDirectory);
@@ -89,17 +111,37 @@ public final class FileScorerArchive implements ScorerArchive {
                                 copies.get(scorerIndex).classPath().get(entryIndex)));
             }
         }
-        Files.writeString(
-                stagingDirectory.resolve(MANIFEST_NAME), ClusterFile.formatYaml(new Manifest(FORMAT, copies)));
+        var manifest =
+                new Manifest(FORMAT, form == DigestForm.CURRENT ? addOrderEntries(copies, stagingDirectory) : copies);
+        Files.writeString(stagingDirectory.resolve(MANIFEST_NAME), ClusterFile.formatYaml(manifest));
         for (Path path : DirectoryTrees.list(stagingDirectory)) {
             DurableFiles.sync(path);
         }
         Version staged = ScorerDigests.describeVersion(copies, stagingDirectory);
-        Path versionDirectory = getDirectory(isLegacy ? staged.legacyDigest() : staged.digest());
+        Path versionDirectory = getDirectory(form.getDigest(staged));
         DirectoryTrees.delete(versionDirectory);
         Files.move(stagingDirectory, versionDirectory, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
-        return new Version(staged.digest(), staged.legacyDigest(), copies, versionDirectory, isLegacy);
+        return new Version(
+                staged.digest(), staged.unorderedDigest(), staged.legacyDigest(), copies, versionDirectory, isLegacy);
+    }
+
+    /** Writes the {@link SettingsOrder} files, and returns {@code copies} with them on their class paths. */
+    private static List<ScorerConfig> addOrderEntries(List<ScorerConfig> copies, Path stagingDirectory)
+            throws IOException {
+        List<ScorerConfig> extendedCopies = new ArrayList<>();
+        for (ScorerConfig copy : copies) {
+            List<String> classPath = new ArrayList<>(copy.classPath());
+            Optional<byte[]> order = SettingsOrder.encodeOrder(copy);
+            if (order.isPresent()) {
+                classPath.add(SettingsOrder.getEntry(extendedCopies.size()));
+                Path file = stagingDirectory.resolve(classPath.getLast());
+                Files.createDirectory(requireNonNull(file.getParent()));
+                Files.write(file, order.get());
+            }
+            extendedCopies.add(copy.withClassPath(classPath));
+        }
+        return extendedCopies;
     }
 
     private static void copyEntry(Path source, Path target) throws IOException {

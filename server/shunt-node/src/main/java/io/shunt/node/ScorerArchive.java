@@ -31,23 +31,35 @@ public interface ScorerArchive {
     /**
      * Scorers whose class paths are relative to {@code baseDirectory}.
      *
+     * @param unorderedDigest the digest of releases 0.3.0 to 0.5.0, which a catalog may still hold. Settings in any order share it, so only a copy under it has the right order
      * @param legacyDigest the digest of release 0.2.0, which a catalog may still hold. Different settings can share it
      * @param isParentFirst whether the class paths are loaded as in 0.2.0: after the node's own, and not as the context class loader
      */
     record Version(
-            long digest, long legacyDigest, List<ScorerConfig> scorers, Path baseDirectory, boolean isParentFirst) {
+            long digest,
+            long unorderedDigest,
+            long legacyDigest,
+            List<ScorerConfig> scorers,
+            Path baseDirectory,
+            boolean isParentFirst) {
         public boolean hasDigest(long expectedDigest) {
-            return expectedDigest == digest || expectedDigest == legacyDigest;
+            return isTransferableAs(expectedDigest) || expectedDigest == legacyDigest;
         }
 
-        /** Returns this version as it scores under {@code activeDigest}, which is one of its two. */
+        /** Returns whether a package of this version can have {@code expectedDigest}. A copy under a legacy digest lacks the names of its files. */
+        boolean isTransferableAs(long expectedDigest) {
+            return expectedDigest == digest || expectedDigest == unorderedDigest;
+        }
+
+        /** Returns this version as it scores under {@code activeDigest}, which is one of its digests. */
         public Version resolveDigest(long activeDigest) {
             return new Version(
                     digest,
+                    unorderedDigest,
                     legacyDigest,
                     scorers,
                     baseDirectory,
-                    activeDigest != digest && ScorerDigests.hasClassPath(scorers));
+                    !isTransferableAs(activeDigest) && ScorerDigests.hasClassPath(scorers));
         }
     }
 
@@ -56,7 +68,7 @@ public interface ScorerArchive {
     /** Records that the legacy digest of {@code version} stands for its settings, and no others. */
     void addLegacyVersion(Version version) throws IOException;
 
-    /** Finds the version that was added under {@code digest}, which may be its legacy digest. */
+    /** Finds the version that was added under {@code digest}, which may be any of its digests. */
     Optional<Version> findVersion(long digest) throws IOException;
 
     /** Deletes every other version. */

@@ -14,10 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ public final class ScorerDigests {
     private ScorerDigests() {}
 
     /**
-     * Hashes the settings and the code. It depends on neither the location of the class path nor the costs of stand-ins,
+     * Hashes the settings, their order and the code. It depends on neither the location of the class path nor the costs of stand-ins,
      * and equals the digest of the settings if all scorers are stand-ins.
      *
      * @param baseDirectory resolves the class paths
@@ -39,19 +42,32 @@ public final class ScorerDigests {
         return describeVersion(scorers, baseDirectory).digest();
     }
 
-    public static ScorerArchive.Version describeVersion(List<ScorerConfig> scorers, Path baseDirectory)
+    public static ScorerArchive.Version describeVersion(List<ScorerConfig> configs, Path baseDirectory)
             throws IOException {
-        long legacyDigest = computeLegacyDigest(scorers, baseDirectory);
-        List<String> resourceNames = scorers.stream()
-                .flatMap(scorer -> scorer.classPath().stream())
-                .map(entry -> Objects.toString(findResourceName(baseDirectory.resolve(entry)), ""))
-                .toList();
+        List<ScorerConfig> scorers = SettingsOrder.removeEntries(configs);
+        long legacyDigest = computeLegacyDigest(scorers, baseDirectory, _ -> Optional.empty());
+        long unorderedDigest =
+                extendDigest(legacyDigest, scorers, listResourceNames(scorers, baseDirectory, _ -> Optional.empty()));
+        long digest = scorers.stream().map(SettingsOrder::encodeOrder).allMatch(Optional::isEmpty)
+                ? unorderedDigest
+                : extendDigest(
+                        computeLegacyDigest(scorers, baseDirectory, SettingsOrder::encodeOrder),
+                        scorers,
+                        listResourceNames(scorers, baseDirectory, SettingsOrder::encodeOrder));
         return new ScorerArchive.Version(
-                extendDigest(legacyDigest, scorers, resourceNames),
-                legacyDigest,
-                scorers,
-                baseDirectory,
-                /* isParentFirst= */ false);
+                digest, unorderedDigest, legacyDigest, scorers, baseDirectory, /* isParentFirst= */ false);
+    }
+
+    private static List<String> listResourceNames(
+            List<ScorerConfig> scorers, Path baseDirectory, Function<ScorerConfig, Optional<byte[]>> orderEncoder) {
+        List<String> names = new ArrayList<>();
+        for (ScorerConfig scorer : scorers) {
+            for (String entry : scorer.classPath()) {
+                names.add(Objects.toString(findResourceName(baseDirectory.resolve(entry)), ""));
+            }
+            orderEncoder.apply(scorer).ifPresent(_ -> names.add(SettingsOrder.FILE_NAME));
+        }
+        return names;
     }
 
     /** Returns a digest that tells apart the settings which share a legacy digest. Like that, it omits the names of data files. */
@@ -102,7 +118,9 @@ public final class ScorerDigests {
         return ByteBuffer.wrap(digest.digest()).getLong();
     }
 
-    private static long computeLegacyDigest(List<ScorerConfig> scorers, Path baseDirectory) throws IOException {
+    private static long computeLegacyDigest(
+            List<ScorerConfig> scorers, Path baseDirectory, Function<ScorerConfig, Optional<byte[]>> orderEncoder)
+            throws IOException {
         long settingsDigest = ScorerConfig.computeSettingsDigest(scorers);
         if (scorers.stream().allMatch(scorer -> scorer.className() == null)) {
             return settingsDigest;
@@ -120,7 +138,11 @@ public final class ScorerDigests {
             for (String entry : scorer.classPath()) {
                 writeEntry(baseDirectory.resolve(entry), output);
             }
-            output.writeInt(scorer.classPath().size());
+            Optional<byte[]> order = orderEncoder.apply(scorer);
+            if (order.isPresent()) {
+                writeGeneratedEntry(order.get(), output);
+            }
+            output.writeInt(scorer.classPath().size() + (order.isPresent() ? 1 : 0));
         }
         return ByteBuffer.wrap(digest.digest()).getLong();
     }
@@ -140,6 +162,14 @@ public final class ScorerDigests {
             output.writeLong(Files.size(file));
             Files.copy(file, output);
         }
+    }
+
+    /** Writes what {@link #writeEntry} writes for a data file with {@code content}. */
+    private static void writeGeneratedEntry(byte[] content, DataOutputStream output) throws IOException {
+        output.writeInt(1);
+        output.writeUTF("");
+        output.writeLong(content.length);
+        output.write(content);
     }
 
     /** Returns the resource name of a class path entry that is a data file, or null for a jar or a directory. */

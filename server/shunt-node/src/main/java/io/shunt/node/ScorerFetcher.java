@@ -151,7 +151,7 @@ final class ScorerFetcher implements Component {
         }
 
         private void storeChunk(PackageChunk chunk) {
-            receiver.receiveChunk(chunk, status -> {
+            receiver.receiveChunk(chunk, digest, status -> {
                 if (!isCancelled) {
                     onStatus(chunk, status);
                 }

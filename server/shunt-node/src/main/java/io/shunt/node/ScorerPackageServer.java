@@ -57,7 +57,8 @@ final class ScorerPackageServer implements Component {
     private int readCount;
     private int appendCount;
 
-    private record PackageId(ByteString sha256, long byteCount) {}
+    private record PackageId(
+            ByteString sha256, long byteCount, @Nullable Long fetchedDigest) {}
 
     /** {@code onActivity} runs whenever files in transit must not be deleted yet. */
     ScorerPackageServer(
@@ -84,6 +85,7 @@ final class ScorerPackageServer implements Component {
         if (message.hasUpload()) {
             receiveChunk(
                     message.getUpload(),
+                    /* fetchedDigest= */ null,
                     status -> sendMessage(
                             sender,
                             PackageMessage.newBuilder().setId(message.getId()).setUploadStatus(status)));
@@ -100,10 +102,10 @@ final class ScorerPackageServer implements Component {
         peer.send(Envelope.newBuilder().setScorerPackage(message).build());
     }
 
-    /** The sender of the last chunk polls with empty ones until the status has an outcome. */
-    void receiveChunk(PackageChunk chunk, Consumer<PackageStatus> onStatus) {
+    /** The sender of the last chunk polls with empty ones until the status has an outcome. {@code fetchedDigest} is null for an upload. */
+    void receiveChunk(PackageChunk chunk, @Nullable Long fetchedDigest, Consumer<PackageStatus> onStatus) {
         onActivity.run();
-        var id = new PackageId(chunk.getSha256(), chunk.getByteCount());
+        var id = new PackageId(chunk.getSha256(), chunk.getByteCount(), fetchedDigest);
         PackageStatus status = statusByPackage.get(id);
         if (status != null) {
             if (status.hasFailure()) {
@@ -140,15 +142,16 @@ final class ScorerPackageServer implements Component {
 
     private void installPackage(PackageId id, PackageChunk chunk) {
         packageExecutor.submit(
-                () -> store.installPackage(chunk),
+                () -> store.installPackage(chunk, id.fetchedDigest()),
                 version -> {
-                    packageByDigest.remove(version.digest(), Optional.empty());
+                    long digest = ScorerPackageStore.selectDigest(version, id.fetchedDigest());
+                    packageByDigest.remove(digest, Optional.empty());
                     recordOutcome(
                             id,
                             PackageStatus.newBuilder()
                                     .setStoredByteCount(chunk.getByteCount())
                                     .setVersion(ScorerVersion.newBuilder()
-                                            .setDigest(version.digest())
+                                            .setDigest(digest)
                                             .addAllNames(version.scorers().stream()
                                                     .map(ScorerConfig::name)
                                                     .toList())

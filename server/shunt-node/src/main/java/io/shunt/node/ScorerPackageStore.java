@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,9 +72,10 @@ final class ScorerPackageStore {
     /**
      * Moves the complete package of {@code chunk} into the archive, which keeps an intact copy that it has of the same digest.
      *
+     * @param fetchedDigest the digest under which another worker has the package, or null for an upload
      * @throws ShuntException if the package is invalid. It is deleted in any case
      */
-    ScorerArchive.Version installPackage(PackageChunk chunk) throws IOException {
+    ScorerArchive.Version installPackage(PackageChunk chunk, @Nullable Long fetchedDigest) throws IOException {
         Path file = getPartialFile(chunk);
         Path unpackedDirectory = directory.resolve("unpacked");
         try {
@@ -84,23 +86,34 @@ final class ScorerPackageStore {
             Files.createDirectories(unpackedDirectory);
             List<ScorerConfig> scorers =
                     ScorerPackages.unpackScorers(file, unpackedDirectory, Limits.MAX_SCORER_PACKAGE_BYTES);
-            Optional<ScorerArchive.Version> archived =
-                    findIntactVersion(ScorerDigests.computeDigest(scorers, unpackedDirectory));
-            return archived.isPresent() ? archived.get() : archive.addVersion(scorers, unpackedDirectory);
+            ScorerArchive.Version unpacked = ScorerDigests.describeVersion(scorers, unpackedDirectory);
+            long digest = selectDigest(unpacked, fetchedDigest);
+            Optional<ScorerArchive.Version> archived = findIntactVersion(digest);
+            if (archived.isPresent()) {
+                return archived.get();
+            }
+            return digest == unpacked.digest()
+                    ? archive.addVersion(scorers, unpackedDirectory)
+                    : archive.addUnorderedVersion(unpacked);
         } finally {
             Files.deleteIfExists(file);
             DirectoryTrees.delete(unpackedDirectory);
         }
     }
 
+    /** Returns the digest under which {@link #installPackage} stores {@code version}. */
+    static long selectDigest(ScorerArchive.Version version, @Nullable Long fetchedDigest) {
+        return fetchedDigest != null && version.isTransferableAs(fetchedDigest) ? fetchedDigest : version.digest();
+    }
+
     boolean mayHaveVersion(long digest) {
         return archive.hasDirectory(digest);
     }
 
-    /** Packs the version {@code digest}, unless the archive has no intact copy. One under a digest of 0.2.0 lacks the names of its files. */
+    /** Packs the version {@code digest}, unless the archive has no intact copy. */
     Optional<PackageFile> createPackage(long digest) throws IOException {
         Optional<ScorerArchive.Version> version = findIntactVersion(digest);
-        if (version.isEmpty() || version.get().digest() != digest) {
+        if (version.isEmpty() || !version.get().isTransferableAs(digest)) {
             return Optional.empty();
         }
         Path file = Files.createDirectories(directory).resolve(KeptScorerVersions.formatDigest(digest) + ".zip");

@@ -3,13 +3,19 @@ package io.shunt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ScorerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +81,47 @@ class FileScorerArchiveTest {
         assertThat(ScorerDigests.computeDigest(
                         List.of(SCORERS.getFirst().withClassPath(List.of("renamed"))), directory))
                 .isNotEqualTo(version.digest());
+    }
+
+    @Test
+    void eachOrderOfSettingsHasItsOwnDigestAndCopy() throws IOException {
+        var random = new Random(1);
+        Map<Long, List<String>> keysByDigest = new HashMap<>();
+        Set<List<String>> keyOrders = new HashSet<>();
+        for (int iteration = 0; iteration < 20; iteration++) {
+            List<String> keys = new ArrayList<>(List.of("93", "930630", "a"));
+            Collections.shuffle(keys, random);
+            keyOrders.add(keys);
+            keysByDigest.put(
+                    archive.addVersion(createOrderedScorers(keys), directory).digest(), keys);
+        }
+
+        assertThat(keysByDigest.values()).containsExactlyInAnyOrderElementsOf(keyOrders);
+        for (Map.Entry<Long, List<String>> entry : keysByDigest.entrySet()) {
+            ScorerArchive.Version version = archive.findVersion(entry.getKey()).orElseThrow();
+            assertThat(version.scorers().getFirst().settings().keySet()).containsExactlyElementsOf(entry.getValue());
+            assertThat(archive.findVersion(version.unorderedDigest())).isEmpty();
+        }
+    }
+
+    @Test
+    void releaseThatIgnoresTheOrderComputesTheSameDigestFromACopy() throws IOException {
+        ScorerArchive.Version version = archive.addVersion(createOrderedScorers(List.of("b", "a")), directory);
+        Path copy = version.baseDirectory();
+        // Under another directory name, the generated entry is an ordinary data file, as it is for release 0.5.0.
+        Files.move(copy.resolve("0-order"), copy.resolve("data"));
+        Path manifest = copy.resolve(FileScorerArchive.MANIFEST_NAME);
+        Files.writeString(manifest, Files.readString(manifest).replace("0-order/", "data/"));
+
+        assertThat(ScorerDigests.describeVersion(ClusterFile.readScorers(manifest, "manifest"), copy)
+                        .unorderedDigest())
+                .isEqualTo(version.digest());
+    }
+
+    private static List<ScorerConfig> createOrderedScorers(List<String> keys) {
+        Map<String, String> settings = new LinkedHashMap<>();
+        keys.forEach(key -> settings.put(key, "1"));
+        return List.of(ScorerConfig.createForClass("risk", "a.B", List.of("model.jar"), settings));
     }
 
     @Test

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -39,6 +40,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator and workers with real archives, on a virtual clock. Their loader starts no process. */
 class ScorerDistributionTest {
@@ -167,6 +170,43 @@ class ScorerDistributionTest {
         assertThat(workerById.get("rule-0").versions().getUnreadyReason()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerWithAnEmptyDiskKeepsTheActiveOrderOfSettings(boolean isUnorderedDigest) throws IOException {
+        List<ScorerConfig> activeScorers = createScorers("930630", "93");
+        var archive = new FileScorerArchive(directory.resolve("rule-1"));
+        ScorerArchive.Version version = ScorerDigests.describeVersion(activeScorers, directory);
+        if (isUnorderedDigest) {
+            digest = archive.addUnorderedVersion(version).unorderedDigest();
+        } else {
+            digest = archive.addVersion(activeScorers, directory).digest();
+        }
+        state.setScorerDigest(digest);
+        workerById.get("rule-0").node().crash();
+        DirectoryTrees.delete(directory.resolve("rule-0"));
+
+        startWorker("rule-0", createScorers("93", "930630"));
+        announceTopology();
+
+        assertThat(listHolders()).isEqualTo(WORKER_IDS);
+        for (String id : WORKER_IDS) {
+            assertThat(new FileScorerArchive(directory.resolve(id))
+                            .findVersion(digest)
+                            .orElseThrow()
+                            .scorers()
+                            .getFirst()
+                            .settings()
+                            .keySet())
+                    .containsExactly("930630", "93");
+        }
+    }
+
+    private static List<ScorerConfig> createScorers(String... keys) {
+        Map<String, String> settings = new LinkedHashMap<>();
+        List.of(keys).forEach(key -> settings.put(key, "1"));
+        return List.of(ScorerConfig.createForClass("risk", "a.B", List.of("model.jar"), settings));
+    }
+
     @Test
     void aCopyContinuesAfterTheReceiverRestartsAndItsSourceDies() throws IOException {
         uploadPackage();
@@ -235,13 +275,17 @@ class ScorerDistributionTest {
     }
 
     private void startWorker(String id) throws IOException {
+        startWorker(id, STAND_IN);
+    }
+
+    private void startWorker(String id, List<ScorerConfig> configuredScorers) throws IOException {
         SimulatedNode node = network.addNode(id);
         var archive = new FileScorerArchive(directory.resolve(id));
         Supplier<BackgroundExecutor> executors = () -> new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000);
         var versions = new ScorerVersions(
                 node.getContext(),
                 archive,
-                archive.addVersion(STAND_IN, directory),
+                archive.addVersion(configuredScorers, directory),
                 this::loadScorers,
                 executors,
                 _ -> false);
