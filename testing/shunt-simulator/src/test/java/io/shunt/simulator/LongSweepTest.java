@@ -18,7 +18,13 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.checker.NaiveMatcher;
+import io.shunt.client.WireClient;
 import io.shunt.node.fault.FaultSettings;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.CatalogResponse;
+import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.VirtualScheduler;
@@ -153,6 +159,59 @@ class LongSweepTest {
                         ShuntException.class,
                         cause -> assertThat(cause.getCode()).isEqualTo(ErrorCode.INPUT_UNAVAILABLE))
                 .hasMessageContaining("intake-0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followsTheMembersOfItsGroups(boolean isRecall) {
+        CompletableFuture<QueryResult> query =
+                isRecall ? client.api().recall(prepareRecallOfAllRows().allowOlderVersion()) : startSweep();
+        ClusterState topology = simulation.getCluster().getInitialTopology().getState();
+        ReplicaGroup group = topology.getGroups(0);
+        // The group's pages cannot arrive before it has only other members.
+        simulation
+                .getCluster()
+                .getNetwork()
+                .drop((senderId, _, envelope) -> group.getReplicasList().contains(senderId)
+                        && envelope.hasExecution()
+                        && (envelope.getExecution().getOutput().hasPage()
+                                || envelope.getExecution().getOutput().hasSlice()));
+        List<String> replicaIds = new ArrayList<>(group.getReplicasList());
+        for (int index = 0; index < replicaIds.size(); index++) {
+            replicaIds.set(index, topology.getGroups(1).getReplicas(index));
+            changeMembers(group, replicaIds);
+        }
+
+        assertEqualsWholeEvaluation(simulation.await(query));
+    }
+
+    /** Returns when the change is complete. */
+    private void changeMembers(ReplicaGroup group, List<String> replicaIds) {
+        callCatalog(CatalogRequest.newBuilder()
+                .setReconfigureGroup(ReconfigureGroup.newBuilder()
+                        .setGroupId(group.getId())
+                        .setBaseGroupEpoch(fetchFirstGroup().getEpoch())
+                        .setConfiguration(GroupConfiguration.newBuilder()
+                                .addAllReplicas(replicaIds)
+                                .setWriteQuorum(group.getWriteQuorum())
+                                .setReadQuorum(group.getReadQuorum()))));
+        ReplicaGroup changed;
+        int pollCount = 0;
+        do {
+            assertThat(pollCount++).as("polls until the change is complete").isLessThan(100);
+            simulation.getScheduler().runFor(Duration.ofMillis(100));
+            changed = fetchFirstGroup();
+        } while (changed.hasChange() || !changed.getReplicasList().equals(replicaIds));
+    }
+
+    private ReplicaGroup fetchFirstGroup() {
+        return callCatalog(CatalogRequest.newBuilder().setGetTopology(true))
+                .getTopology()
+                .getGroups(0);
+    }
+
+    private CatalogResponse callCatalog(CatalogRequest.Builder request) {
+        return simulation.await(WireClient.of(client.api()).callCatalog(request.build(), Duration.ofSeconds(5)));
     }
 
     @Test

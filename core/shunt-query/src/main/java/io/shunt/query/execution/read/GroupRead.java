@@ -9,8 +9,8 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.KeyedScan;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ScanPage;
-import io.shunt.protocol.wire.ScanRange;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.NodeModel;
 import io.shunt.query.cost.SchedulerConfig;
@@ -38,13 +38,12 @@ final class GroupRead {
 
     private final ScanExecution scan;
     private final RowPipeline pipeline;
-    private final ReplicaSet group;
-    private final ScanRange range;
     private final List<Replica> replicas = new ArrayList<>();
     private final RowIndex rowIndex;
     /** Rows for which the scoring replica may be about to send scores. */
     private final List<Row> heldRows = new ArrayList<>();
 
+    private ReplicaSet group;
     private @Nullable Replica scoringReplica;
     private @Nullable Attempt replacedAttempt;
     private ReadQuorum quorum;
@@ -64,7 +63,6 @@ final class GroupRead {
         this.scan = scan;
         this.pipeline = pipeline;
         this.group = group;
-        this.range = group.range();
         this.quorum = new ReadQuorum(group, group.getReadQuorum());
         this.rowIndex = new RowIndex(pipeline.getLedger().getArchive());
         group.nodes().forEach(node -> replicas.add(new Replica(node)));
@@ -77,11 +75,28 @@ final class GroupRead {
         startReads(0, nowNanos);
     }
 
-    /** Abandons the replicas' lists, and starts new ones. The rows that were read stay. */
-    void restart(long nowNanos) {
+    ReplicaSet getReplicaSet() {
+        return group;
+    }
+
+    /** Returns whether the lists are complete, or their replicas healthy members of {@code newestGroup}, in the number of a read quorum. */
+    boolean canFinishIn(ReplicaGroup newestGroup, long nowNanos) {
+        return replicas.stream()
+                        .filter(replica -> replica.state == State.COMPLETE
+                                || (newestGroup.getReplicasList().contains(replica.node.getId())
+                                        && !replica.hasFailed
+                                        && ReplicaSet.isHealthy(replica.node, nowNanos)))
+                        .count()
+                >= group.getReadQuorum();
+    }
+
+    /** Abandons the replicas' lists, and starts new ones on {@code newGroup}. The rows that were read stay. */
+    void restart(ReplicaSet newGroup, long nowNanos) {
         startHeldRows(nowNanos);
+        group = newGroup;
         quorum = new ReadQuorum(group, group.getReadQuorum());
-        replicas.replaceAll(replica -> new Replica(replica.node));
+        replicas.clear();
+        group.nodes().forEach(node -> replicas.add(new Replica(node)));
         start(/* scoresAtReplica= */ false, nowNanos);
     }
 
@@ -111,7 +126,8 @@ final class GroupRead {
                 replica.readNanos = 0;
                 replica.cursor = ByteString.EMPTY;
                 replica.state = State.READING;
-                replica.task = scan.sendRead(replica, range, replica.equals(scoringReplica), replacedAttempt, nowNanos);
+                replica.task = scan.sendRead(
+                        replica, group.range(), replica.equals(scoringReplica), replacedAttempt, nowNanos);
             }
         }
     }
@@ -204,7 +220,7 @@ final class GroupRead {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
                     "cause=read: the replicas of stations=%s are busy with other sweeps"
-                            .formatted(range.getStationsList()));
+                            .formatted(group.range().getStationsList()));
         }
     }
 
@@ -227,7 +243,7 @@ final class GroupRead {
                                 lacksQuorum ? "quorum" : "read",
                                 quorum.getCompleteCount(),
                                 group.getReadQuorum(),
-                                range.getStationsList(),
+                                group.range().getStationsList(),
                                 states));
     }
 
@@ -285,7 +301,7 @@ final class GroupRead {
                     && (!isPaused || countActiveLists(/* includesFailing= */ false) < group.getReadQuorum())
                     && scan.mayReadPage()) {
                 task = scan.sendRead(
-                        this, range.toBuilder().setCursor(cursor).build(), false, replacedAttempt, nowNanos);
+                        this, group.range().toBuilder().setCursor(cursor).build(), false, replacedAttempt, nowNanos);
                 isBetweenPages = false;
                 isBusy = false;
             } else if (state == State.LATE && requireNonNull(task).getState() != TaskStatus.State.RUNNING) {

@@ -247,6 +247,11 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
     }
 
     @Override
+    public void followMembers(Topology newest, long nowNanos) {
+        reader.followMembers(newest, random);
+    }
+
+    @Override
     public void continueReads(long nowNanos) {
         if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos)) {
             Failure failure = reader.findQuorumFailure(nowNanos);

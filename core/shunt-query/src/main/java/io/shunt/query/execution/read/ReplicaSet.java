@@ -2,6 +2,7 @@ package io.shunt.query.execution.read;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.wire.Failure;
@@ -28,6 +29,27 @@ record ReplicaSet(Topology topology, ReplicaGroup group, ScanRange range, List<N
             }
         }
         return new ReplicaSet(topology, group, range, nodes);
+    }
+
+    /** Returns whether {@code newest}, which is no older than this set's topology, has other members or quorums for the group. */
+    boolean isOutdatedBy(Topology newest) {
+        ReplicaGroup newestGroup = newest.findGroup(range.getStations(0));
+        return newestGroup != null && !newestGroup.equals(group);
+    }
+
+    /** Returns the replicas of the same range in {@code newest}. Answers from the two sets make no quorum together. */
+    ReplicaSet createSuccessor(Topology newest, HealthMonitor health, RandomGenerator random) {
+        return create(newest, bindRange(range, newest.requireGroup(range.getStations(0))), health, random);
+    }
+
+    /** Returns {@code range} with the epochs of {@code group}. */
+    static ScanRange bindRange(ScanRange range, ReplicaGroup group) {
+        return range.toBuilder()
+                .clearGroupId()
+                .clearGroupEpoch()
+                .clearPreviousGroupEpoch()
+                .mergeFrom(GroupChanges.createRange(group).build())
+                .build();
     }
 
     static boolean isHealthy(NodeModel node, long nowNanos) {

@@ -84,7 +84,21 @@ public final class ScanExecution implements PartInput {
         pipeline.reopenInput();
         openReads.clear();
         openReads.addAll(reads);
-        reads.forEach(read -> read.restart(nowNanos));
+        reads.forEach(read -> read.restart(read.getReplicaSet(), nowNanos));
+    }
+
+    /** The lists start again, so a read keeps its replicas while those can finish it. */
+    @Override
+    public void followMembers(Topology newest, long nowNanos) {
+        for (GroupRead read : openReads) {
+            ReplicaSet replicas = read.getReplicaSet();
+            if (replicas.isOutdatedBy(newest)
+                    && !read.canFinishIn(newest.requireGroup(replicas.range().getStations(0)), nowNanos)) {
+                ReplicaSet successor = replicas.createSuccessor(newest, tasks.getHealth(), random);
+                rankReplicas(successor, nowNanos);
+                read.restart(successor, nowNanos);
+            }
+        }
     }
 
     /** Moves the unhealthy and the joining replicas to the end. */

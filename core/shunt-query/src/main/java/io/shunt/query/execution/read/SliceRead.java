@@ -2,6 +2,7 @@ package io.shunt.query.execution.read;
 
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
+import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
@@ -125,6 +126,14 @@ final class SliceRead {
         } else {
             replaceBy(List.of(slice), Mode.UNITE);
         }
+    }
+
+    /** Ends this read, and returns one of the same slice from the group's present replicas. */
+    SliceRead createRepeat() {
+        end();
+        ScanRange range =
+                ReplicaSet.bindRange(slice.getRange(), group.replicas().group());
+        return new SliceRead(reader, group, slice.toBuilder().setRange(range).build(), mode);
     }
 
     private void replaceBy(List<ScanSlice> slices, Mode newMode) {

@@ -1,5 +1,6 @@
 package io.shunt.query.execution.read;
 
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.protocol.wire.SliceReply;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +50,22 @@ final class SliceReader {
     }
 
     /** A replica group, and its unfinished slices in order of time. */
-    record Group(ReplicaSet replicas, List<SliceRead> reads) {}
+    static final class Group {
+        private final List<SliceRead> reads = new ArrayList<>();
+        private ReplicaSet replicas;
+
+        private Group(ReplicaSet replicas) {
+            this.replicas = replicas;
+        }
+
+        ReplicaSet replicas() {
+            return replicas;
+        }
+
+        List<SliceRead> reads() {
+            return reads;
+        }
+    }
 
     private static final class Replica {
         final List<SliceTask> tasks = new ArrayList<>();
@@ -72,9 +89,19 @@ final class SliceReader {
     }
 
     void addGroup(ReplicaSet replicas, List<ScanSlice> slices, SliceRead.Mode mode) {
-        var group = new Group(replicas, new ArrayList<>());
+        var group = new Group(replicas);
         slices.forEach(slice -> group.reads().add(new SliceRead(this, group, slice, mode)));
         groups.add(group);
+    }
+
+    /** Reads the unread slices from the members that their groups have in {@code newest}. */
+    void followMembers(Topology newest, RandomGenerator random) {
+        for (Group group : groups) {
+            if (group.replicas.isOutdatedBy(newest)) {
+                group.replicas = group.replicas.createSuccessor(newest, tasks.getHealth(), random);
+                group.reads.replaceAll(read -> read.isEnded() ? read : read.createRepeat());
+            }
+        }
     }
 
     /** Returns the slices that {@link #removeRead} has not removed. */

@@ -200,6 +200,7 @@ final class PartExecution implements RowPipeline.Listener {
         pipeline.runStep(nowNanos, () -> {
             pipeline.getLedger().queueStaleRows(maxUnfinishedRowCount, nowNanos);
             pipeline.getReuse().reviewSubscriptions(nowNanos);
+            scan.followMembers(registry.getTopology(), nowNanos);
             scan.continueReads(nowNanos);
         });
     }

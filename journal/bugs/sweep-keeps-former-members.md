@@ -1,0 +1,13 @@
+# A long sweep kept reading from former members
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Three members of a group were decommissioned during a sweep, which then failed at its deadline.
+
+**Cause.** A part built its replica sets once, from the topology of its start.
+
+**Fix.** Each tick compares an unfinished group with the coordinator's topology. A recall or a job's step repeats its unread slices on the new members. A sweep lists the group again, but only once its old replicas cannot finish. Answers from two configurations never count toward one quorum: a list that began before a member had copied may lack rows.
+
+**Test.** `LongSweepTest.followsTheMembersOfItsGroups`.
+
+**Cost.** A sweep lists that group again. Its rows keep their scores and verdicts.
