@@ -1,5 +1,7 @@
 package io.shunt.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.Security;
@@ -17,7 +19,11 @@ import java.util.concurrent.Executors;
 public final class HostResolver {
     static final HostResolver SYSTEM = new HostResolver(host -> List.of(InetAddress.getAllByName(host)));
 
+    /** The JVM refreshes a stale entry on the calling thread, which takes 10 s for each silent name server. */
+    private static final long MAX_REFRESH_WAIT_MILLIS = 100;
+
     private final Lookup lookup;
+    private final Map<String, List<InetAddress>> lastAddressesByHost = new ConcurrentHashMap<>();
     private final Map<String, CompletableFuture<List<InetAddress>>> runningLookupByHost = new ConcurrentHashMap<>();
     private final Executor executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("shunt-resolver").daemon().factory());
@@ -40,8 +46,17 @@ public final class HostResolver {
         Security.setProperty("networkaddress.cache.stale.ttl", "3600");
     }
 
-    /** Starts a lookup of {@code host}, unless one is running. */
+    /** Returns the last known addresses of {@code host} if its lookup is slow. The lookup then continues, for later calls. */
     CompletableFuture<List<InetAddress>> resolveHost(String host) {
+        List<InetAddress> lastAddresses = lastAddressesByHost.get(host);
+        CompletableFuture<List<InetAddress>> addresses = startLookup(host);
+        return lastAddresses == null
+                ? addresses
+                : addresses.copy().completeOnTimeout(lastAddresses, MAX_REFRESH_WAIT_MILLIS, MILLISECONDS);
+    }
+
+    /** Starts a lookup of {@code host}, unless one is running. */
+    private CompletableFuture<List<InetAddress>> startLookup(String host) {
         var addresses = new CompletableFuture<List<InetAddress>>();
         CompletableFuture<List<InetAddress>> running = runningLookupByHost.putIfAbsent(host, addresses);
         if (running != null) {
@@ -49,7 +64,9 @@ public final class HostResolver {
         }
         executor.execute(() -> {
             try {
-                addresses.complete(lookup.resolveHost(host));
+                List<InetAddress> resolved = lookup.resolveHost(host);
+                lastAddressesByHost.put(host, resolved);
+                addresses.complete(resolved);
             } catch (UnknownHostException | RuntimeException e) {
                 addresses.completeExceptionally(e);
             } finally {

@@ -3,6 +3,7 @@ package io.shunt.node.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.FileBackedValue;
+import io.shunt.transport.TlsContexts;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,13 @@ final class ProcessMetrics {
         registerJvmGauges(metrics);
         metrics.registerGauge("build_info{build=\"" + BuildId.compute() + "\"}", () -> 1);
         if (tls != null) {
-            registerExpiry(metrics, "ca", tls.caCertificate());
-            registerExpiry(metrics, "node", tls.certificate());
+            registerExpiry(
+                    metrics, "ca", List.of(tls.caCertificate()), () -> readExpiryEpochSeconds(tls.caCertificate()));
+            registerExpiry(metrics, "node", List.of(tls.certificate(), tls.privateKey()), () -> {
+                // While this throws, the listeners keep the previous certificate too.
+                var _ = TlsContexts.createForHttpListener(tls);
+                return readExpiryEpochSeconds(tls.certificate());
+            });
         }
     }
 
@@ -50,8 +57,8 @@ final class ProcessMetrics {
         });
     }
 
-    private static void registerExpiry(Metrics metrics, String label, Path file) {
-        var epochSeconds = new FileBackedValue<>(List.of(file), () -> readExpiryEpochSeconds(file));
+    private static void registerExpiry(Metrics metrics, String label, List<Path> files, Supplier<Double> loader) {
+        var epochSeconds = new FileBackedValue<>(files, loader);
         metrics.registerGauge("certificate_expiry_timestamp_seconds{certificate=\"" + label + "\"}", epochSeconds::get);
     }
 
