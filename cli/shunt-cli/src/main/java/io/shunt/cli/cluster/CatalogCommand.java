@@ -52,7 +52,9 @@ public final class CatalogCommand {
             throws IOException {
         var version = new AtomicLong();
         try (ShuntClient client = connection.createClient()) {
-            DurableFiles.replace(file, temporaryFile -> version.set(writePages(client, temporaryFile)));
+            DurableFiles.replace(
+                    DurableFiles.resolveOutputFile(file),
+                    temporaryFile -> version.set(writePages(client, temporaryFile)));
         }
         getOut().println("Wrote the catalog up to version " + version + " to " + file);
     }

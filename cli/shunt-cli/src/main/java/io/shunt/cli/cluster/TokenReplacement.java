@@ -54,7 +54,7 @@ final class TokenReplacement {
                     + " exists; if an interrupted command created it, try it with --token-file before you delete it");
         }
         String token = Tokens.generateToken();
-        DurableFiles.replace(tokenFile, token + "\n");
+        DurableFiles.replace(DurableFiles.resolveOutputFile(tokenFile), token + "\n");
         try {
             request.send(TokenConfig.createAdmin(token).toGrant());
         } catch (ShuntException e) {

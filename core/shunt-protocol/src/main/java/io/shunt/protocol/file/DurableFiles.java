@@ -12,6 +12,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes files and directories that survive power loss once a call returns. Calls block. */
 public final class DurableFiles {
+    /** The limit of Linux for one path. */
+    private static final int MAX_LINK_COUNT = 40;
+
     private DurableFiles() {}
 
     /** Produces the content of a file. */
@@ -43,6 +46,21 @@ public final class DurableFiles {
             Files.deleteIfExists(temporaryFile);
         }
         sync(directory);
+    }
+
+    /**
+     * Returns the file to which a user's {@code path} leads, which need not exist. {@link #replace} would replace a symbolic link, a
+     * FIFO or a device itself.
+     */
+    public static Path resolveOutputFile(Path path) throws IOException {
+        Path file = path;
+        for (int linkCount = 0; linkCount < MAX_LINK_COUNT && Files.isSymbolicLink(file); linkCount++) {
+            file = file.resolveSibling(Files.readSymbolicLink(file));
+        }
+        if (Files.isSymbolicLink(file) || (Files.exists(path) && !Files.isRegularFile(file))) {
+            throw new IOException(path + " is not a regular file");
+        }
+        return file;
     }
 
     /** Creates {@code directory} and its missing ancestors with mode 0700. */

@@ -16,6 +16,22 @@ class DurableFilesTest {
     private Path directory;
 
     @Test
+    void resolvesAnOutputFileThroughSymbolicLinks(@TempDir Path linkDirectory) throws IOException {
+        Path target = Files.createDirectory(linkDirectory.resolve("volume")).resolve("backup");
+        Path link = Files.createSymbolicLink(linkDirectory.resolve("link"), Path.of("volume/backup"));
+        Path cycle = Files.createSymbolicLink(linkDirectory.resolve("cycle"), Path.of("cycle"));
+
+        for (String content : new String[] {"created", "replaced"}) {
+            DurableFiles.replace(DurableFiles.resolveOutputFile(link), content);
+            assertThat(target).hasContent(content);
+            assertThat(link).isSymbolicLink();
+        }
+        for (Path path : new Path[] {cycle, linkDirectory}) {
+            assertThatThrownBy(() -> DurableFiles.resolveOutputFile(path)).hasMessageContaining("not a regular file");
+        }
+    }
+
+    @Test
     void syncsContentAndEachNewDirectoryEntry() throws IOException {
         Path file = directory.resolve("cluster/secrets/admin.token");
         Path eventFile = directory.resolve("events.jfr");
