@@ -26,6 +26,9 @@ abstract class RoutedCall<T> extends Call<T> {
     /** A hedge is due after this share of the remaining time at the latest, which leaves time for further ones. */
     private static final double MAX_HEDGE_DELAY_SHARE = 1.0 / 3;
 
+    /** A transfer without progress for this share of the timeout has stalled, which the first hedge must find. */
+    private static final double MAX_STALL_SHARE = MAX_HEDGE_DELAY_SHARE / 2;
+
     private final Request request;
     private final @Nullable String station;
     private final List<Attempt> attempts = new ArrayList<>(2);
@@ -415,7 +418,10 @@ abstract class RoutedCall<T> extends Call<T> {
         setTimer(Math.min(hedgeNanos, checkNanos), () -> {
             CoordinatorLink link = attempts.getLast().getLink();
             if (mayBeInTransit(link)) {
-                scheduleHedge();
+                // If the transfer stalls, a copy still needs most of the remaining time.
+                quietSinceNanos = nanoTime();
+                long delayNanos = Math.min(hedgeDelayNanos, Math.max(MAX_JITTER_NANOS, getMaxHedgeDelayNanos()));
+                awaitHedge(quietSinceNanos + delayNanos, /* canPostpone= */ true);
                 return;
             }
             long heardAtNanos = Math.max(quietSinceNanos, link.getHeardAtNanos());
@@ -453,7 +459,8 @@ abstract class RoutedCall<T> extends Call<T> {
      */
     private boolean mayBeInTransit(CoordinatorLink link) {
         boolean wasSending = isSending;
-        isSending = estimateTransferNanos() > MAX_JITTER_NANOS && link.getPeer().isSendingLargeMessage();
+        isSending = estimateTransferNanos() > MAX_JITTER_NANOS
+                && link.getPeer().isSendingLargeMessage((long) (MAX_STALL_SHARE * deadline.getTimeoutNanos()));
         return isSending || wasSending;
     }
 

@@ -1,5 +1,6 @@
 package io.shunt.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes of 4 MB over a link that carries one copy in 17 s. */
 class SlowLinkTest {
@@ -84,6 +87,22 @@ class SlowLinkTest {
 
         cluster.clientNode.setSendingLargeMessage(() -> false);
         cluster.runFor(10_000);
+
+        assertThat(cluster.exchanges.size()).isGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 450", "300, 900"})
+    void leavesTimeForACopyAfterAStall(int stallAtMillis, int maxCopyAtMillis) {
+        cluster.setHandler(_ -> {});
+        long stallAtNanos = cluster.clientNode.getLoop().nanoTime() + MILLISECONDS.toNanos(stallAtMillis);
+        // The transport takes 500 ms without progress for a stall, unless its caller names less.
+        cluster.clientNode.setSendingLargeMessageByMaxStall(
+                maxStallNanos -> cluster.clientNode.getLoop().nanoTime() - stallAtNanos
+                        < Math.min(maxStallNanos, MILLISECONDS.toNanos(500)));
+
+        var _ = cluster.client.screen(new ScreenRequest(SCANS.subList(0, 500), Duration.ofMillis(1_200)));
+        cluster.runFor(maxCopyAtMillis);
 
         assertThat(cluster.exchanges.size()).isGreaterThan(1);
     }

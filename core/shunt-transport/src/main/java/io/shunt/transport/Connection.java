@@ -173,12 +173,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     @Override
-    public boolean isSendingLargeMessage() {
+    public boolean isSendingLargeMessage(long maxStallNanos) {
         if (!established || !sendBuffer.hasLargeFrame()) {
             return false;
         }
         Duration idleTime = Sockets.measureSendIdleTime(requireNonNull(channel));
-        return idleTime != null && idleTime.compareTo(MAX_SEND_IDLE_TIME) < 0;
+        return idleTime != null
+                && idleTime.compareTo(MAX_SEND_IDLE_TIME) < 0
+                && Sockets.measureStallTime(channel).toNanos() < maxStallNanos;
     }
 
     @Override

@@ -118,8 +118,8 @@ final class OutboundPeer implements Peer, Connection.Owner {
     }
 
     @Override
-    public boolean isSendingLargeMessage() {
-        return connection != null && connection.isSendingLargeMessage();
+    public boolean isSendingLargeMessage(long maxStallNanos) {
+        return connection != null && connection.isSendingLargeMessage(maxStallNanos);
     }
 
     @Override

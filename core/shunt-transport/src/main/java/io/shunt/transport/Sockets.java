@@ -111,6 +111,15 @@ public final class Sockets {
         return info.retransmits() > MAX_ORDINARY_RETRANSMIT_COUNT ? null : Duration.ofMillis(info.lastDataSent());
     }
 
+    /**
+     * Returns for how long an open epoll channel has sent no data, as to a paused process, or has received no acknowledgement, as
+     * from a dead host.
+     */
+    static Duration measureStallTime(Channel channel) {
+        EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
+        return Duration.ofMillis(Math.max(info.lastDataSent(), info.lastAckRecv()));
+    }
+
     private static final class Initializer extends ChannelInitializer<Channel> {
         private final Consumer<Channel> initializer;
 

@@ -127,7 +127,7 @@ class NettyNetworkTest {
         sender.send("b", createPing(1));
         receiver.takeMessage();
         BooleanSupplier isSending =
-                () -> sender.call(() -> sender.network.getPeer("b").isSendingLargeMessage());
+                () -> sender.call(() -> sender.network.getPeer("b").isSendingLargeMessage(Long.MAX_VALUE));
         assertThat(isSending.getAsBoolean()).isFalse();
         var resumption = new CompletableFuture<Boolean>();
         receiver.loop.execute(resumption::join);
@@ -135,6 +135,8 @@ class NettyNetworkTest {
         try {
             sender.send("b", createEnvelope(Limits.MAX_REQUEST_BYTES));
             waitUntil(isSending);
+            assertThat(sender.call(() -> sender.network.getPeer("b").isSendingLargeMessage(0)))
+                    .isFalse();
             waitUntil(() -> !isSending.getAsBoolean());
 
             assertThat(sender.getMetric("transport_send_buffer_bytes")).isPositive();

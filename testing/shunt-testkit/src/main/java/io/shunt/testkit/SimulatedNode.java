@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ public final class SimulatedNode implements Network {
 
     private List<Component> components = List.of();
     private boolean poweredOff;
-    private BooleanSupplier isSendingLargeMessage = () -> false;
+    private LongPredicate isSendingLargeMessage = _ -> false;
 
     SimulatedNode(SimulatedNetwork fabric, VirtualScheduler scheduler, String id, @Nullable ByteString tokenHash) {
         this.fabric = fabric;
@@ -151,6 +152,11 @@ public final class SimulatedNode implements Network {
 
     /** Scripts {@link Peer#isSendingLargeMessage} for this node's outbound peers, because simulated links have no bandwidth. */
     public void setSendingLargeMessage(BooleanSupplier isSending) {
+        setSendingLargeMessageByMaxStall(_ -> isSending.getAsBoolean());
+    }
+
+    /** {@code isSending} gets the argument of {@link Peer#isSendingLargeMessage}. */
+    public void setSendingLargeMessageByMaxStall(LongPredicate isSending) {
         isSendingLargeMessage = isSending;
     }
 
@@ -185,8 +191,8 @@ public final class SimulatedNode implements Network {
         }
 
         @Override
-        public boolean isSendingLargeMessage() {
-            return isSendingLargeMessage.getAsBoolean();
+        public boolean isSendingLargeMessage(long maxStallNanos) {
+            return isSendingLargeMessage.test(maxStallNanos);
         }
 
         @Override

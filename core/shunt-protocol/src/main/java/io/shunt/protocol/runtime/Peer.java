@@ -26,8 +26,8 @@ public interface Peer {
     /** Returns false while the send buffer is above its high-water mark. Bulk senders wait for true. */
     boolean isWritable();
 
-    /** Returns whether a large message has not left yet, but is making progress. That tells a slow link from a paused receiver. */
-    default boolean isSendingLargeMessage() {
+    /** Returns whether a large message has not left yet, but has made progress within {@code maxStallNanos}. That tells a slow link from a paused receiver. */
+    default boolean isSendingLargeMessage(long maxStallNanos) {
         return false;
     }
 
