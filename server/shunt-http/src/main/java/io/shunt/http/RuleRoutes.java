@@ -146,11 +146,13 @@ final class RuleRoutes {
     }
 
     private CompletableFuture<Reply> searchRules(Exchange exchange) {
-        RuleSearch search = new RuleSearch(Objects.requireNonNullElse(exchange.findParameter("text"), ""));
+        String text = Objects.requireNonNullElse(exchange.findParameter("text"), "");
         long offset = Objects.requireNonNullElse(exchange.findIntegerParameter("offset", 0, Long.MAX_VALUE), 0L);
         Long requestedVersion = findVersion(exchange, "version");
         int limit = getLimit(exchange);
         return runRead(1, () -> {
+            // The first search loads the matcher's tables, which must not block an I/O thread.
+            RuleSearch search = new RuleSearch(text);
             EncodedRules rules = fetchRules(exchange, requestedVersion);
             List<ByteString> matches = findMatches(exchange, search, rules.records());
             long version = rules.version();
