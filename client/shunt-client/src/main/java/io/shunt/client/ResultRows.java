@@ -7,6 +7,7 @@ import io.shunt.api.RowKey;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.codec.EncodedRows;
+import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.codec.RowVerdictCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.RowVerdict;
@@ -52,6 +53,15 @@ final class ResultRows extends AbstractList<ResultRow> implements RandomAccess, 
         int pageIndex = position < 0 ? -position - 1 : position;
         List<ByteString> page = pages.get(pageIndex);
         return page.get(index - endIndexes[pageIndex] + page.size());
+    }
+
+    @Override
+    public long getEncodedBytes() {
+        long bytes = 0;
+        for (List<ByteString> page : pages) {
+            bytes += ResultPages.sumRowBytes(page);
+        }
+        return bytes;
     }
 
     @Override

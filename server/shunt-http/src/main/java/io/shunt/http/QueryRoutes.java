@@ -5,13 +5,11 @@ import io.shunt.api.FailedRow;
 import io.shunt.api.Limits;
 import io.shunt.api.QueryResult;
 import io.shunt.api.RecallRequest;
-import io.shunt.api.ResultRow;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.ShuntException;
 import io.shunt.api.SweepRequest;
 import io.shunt.client.ScreenResult;
 import io.shunt.protocol.codec.EncodedRows;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.util.List;
@@ -30,8 +28,8 @@ final class QueryRoutes {
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
 
-    /** Decoding longer rows would stall the event loop. They count as encoded, and the longest also as decoded. */
-    private static final int MAX_SAMPLED_ROW_BYTES = 16 << 10;
+    /** The decoded form of a shorter row is negligible. */
+    private static final int MAX_SMALL_ROW_BYTES = 16 << 10;
 
     private static final int MIN_ENCODED_RULE_ID_BYTES = 3;
 
@@ -100,32 +98,18 @@ final class QueryRoutes {
                 target -> new ResultWriter(result, stored, target)::writePart);
     }
 
-    /** Weighs a sample of the rows, because a result can have millions and decodes each when it is read. */
+    /** The rows stay encoded, and at most one is decoded at a time. A sample finds the longest, because a result can have millions. */
     private static long estimateHeldBytes(QueryResult result) {
-        List<ResultRow> rows = result.rows();
-        int stride = Math.max(1, rows.size() / MAX_SAMPLED_ROW_COUNT);
-        long bytes = 0;
-        long decodedBytes = 0;
-        for (int index = 0; index < rows.size(); index += stride) {
-            int encodedBytes = rows instanceof EncodedRows encodedRows
-                    ? encodedRows.getEncodedRow(index).size()
-                    : 0;
-            if (encodedBytes > MAX_SAMPLED_ROW_BYTES) {
-                bytes += (long) encodedBytes * stride;
-                long maxRuleIdCount = Math.min(encodedBytes / MIN_ENCODED_RULE_ID_BYTES, Limits.MAX_RULE_COUNT);
-                decodedBytes = Math.max(decodedBytes, encodedBytes + RULE_ID_OVERHEAD_BYTES * maxRuleIdCount);
-                continue;
-            }
-            ResultRow row = rows.get(index);
-            long rowBytes = (long) Reply.ESTIMATED_ITEM_BYTES
-                    + row.id().length()
-                    + row.parcel().length()
-                    + (row.scan() == null ? 0 : ScanCodec.encode(row.scan()).size());
-            for (String ruleId : row.ruleIds()) {
-                rowBytes += RULE_ID_OVERHEAD_BYTES + ruleId.length();
-            }
-            bytes += rowBytes * stride;
+        int rowCount = result.rows().size();
+        EncodedRows rows = (EncodedRows) result.rows();
+        long maxRowBytes = 0;
+        for (int index = 0; index < rowCount; index += Math.max(1, rowCount / MAX_SAMPLED_ROW_COUNT)) {
+            maxRowBytes = Math.max(maxRowBytes, rows.getEncodedRow(index).size());
         }
+        long maxRuleIdCount = Math.min(maxRowBytes / MIN_ENCODED_RULE_ID_BYTES, Limits.MAX_RULE_COUNT);
+        long decodedBytes =
+                maxRowBytes <= MAX_SMALL_ROW_BYTES ? 0 : maxRowBytes + RULE_ID_OVERHEAD_BYTES * maxRuleIdCount;
+        long bytes = rows.getEncodedBytes() + (long) Reply.ESTIMATED_ITEM_BYTES * rowCount;
         for (FailedRow row : result.failedRows()) {
             bytes += (long) Reply.ESTIMATED_ITEM_BYTES
                     + row.id().length()

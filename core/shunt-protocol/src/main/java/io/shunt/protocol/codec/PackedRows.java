@@ -28,6 +28,10 @@ final class PackedRows extends AbstractList<ByteString> implements RandomAccess 
         }
     }
 
+    int getRowBytes() {
+        return buffer.position() - Integer.BYTES * size;
+    }
+
     @Override
     public int size() {
         return size;

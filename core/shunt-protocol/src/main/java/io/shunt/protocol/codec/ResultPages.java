@@ -76,6 +76,13 @@ public final class ResultPages {
         return collectPages(Page::rows, ResultSummary::getRowsList);
     }
 
+    /** Returns the size of the rows in one element of {@link #listPages}. */
+    public static long sumRowBytes(List<ByteString> page) {
+        return page instanceof PackedRows packed
+                ? packed.getRowBytes()
+                : page.stream().mapToLong(ByteString::size).sum();
+    }
+
     /** Returns the scans of a complete part's flagged rows, page by page. */
     public List<List<ByteString>> listFlaggedScans() {
         return collectPages(Page::flaggedScans, ResultSummary::getFlaggedScansList);

@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class MatchPool {
     private static final int MAX_DECODED_BYTES = 32 << 10;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
+
+    /** A match with its two lists and its entry in {@link #matches}. */
+    private static final int MATCH_OVERHEAD_BYTES = 160;
+
+    private static final int REFERENCE_BYTES = 4;
+
+    /** No row is charged for its shadow rules, so further encodings with them are decoded for each row. */
+    private static final int MAX_SHADOW_ENCODING_BYTES = 1 << 20;
+
     private static final DeltaIndex.CountedMatch NO_MATCH = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
 
     private final MemoryBudget.Reservation memory;
@@ -30,6 +39,10 @@ public final class MatchPool {
     private final Map<String, String> ruleIds = new HashMap<>();
     private final Map<RuleMatcher.Match, RuleMatcher.Match> matches = new HashMap<>();
     private long matchCount;
+    private long shadowEncodingBytes;
+
+    /** What the distinct matches with shadow rules hold beyond the reservation. */
+    private long unreservedShadowBytes;
 
     public MatchPool(MemoryBudget.Reservation memory) {
         this.memory = memory;
@@ -42,7 +55,12 @@ public final class MatchPool {
             // The encoding shares the buffer of its whole output.
             byte[] copy = requireNonNull(encoding).toByteArray();
             match = copy.length > MAX_DECODED_BYTES ? PackedRuleIds.wrapMatch(copy) : decodeRuleIds(encoding);
-            matchByEncoding.put(UnsafeByteOperations.unsafeWrap(copy), match);
+            boolean isCharged = copy.length > MAX_DECODED_BYTES
+                    || match.match().shadowRuleIds().isEmpty();
+            shadowEncodingBytes += isCharged ? 0 : copy.length + MATCH_OVERHEAD_BYTES;
+            if (isCharged || shadowEncodingBytes <= MAX_SHADOW_ENCODING_BYTES) {
+                matchByEncoding.put(UnsafeByteOperations.unsafeWrap(copy), match);
+            }
         }
         return match;
     }
@@ -63,8 +81,20 @@ public final class MatchPool {
                     "the rows have over %d rule matches in total; select fewer rows or narrow the rules"
                             .formatted(Limits.MAX_MATCHES_PER_QUERY));
         }
-        memory.reserve(estimateHeapBytes(match) - estimateHeapBytes(released));
-        return match.isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
+        RuleMatcher.Match retained =
+                match.isEmpty() || match.ruleIds() instanceof PackedRuleIds ? match : shareMatch(match);
+        memory.reserve(estimateHeapBytes(match) - estimateHeapBytes(released) + unreservedShadowBytes);
+        unreservedShadowBytes = 0;
+        return retained;
+    }
+
+    /** Returns the heap that the shadow rule ids of one row would hold if no other row shared them. */
+    static long estimateShadowBytes(RuleMatcher.Match match) {
+        long bytes = 0;
+        for (int index = 0; index < match.shadowRuleIds().size(); index++) {
+            bytes += RULE_ID_OVERHEAD_BYTES + match.shadowRuleIds().get(index).length();
+        }
+        return bytes;
     }
 
     /** Returns the heap that the rule ids of one row hold. Broad rules can make that far more than the row itself. */
@@ -83,6 +113,13 @@ public final class MatchPool {
         RuleMatcher.Match sharedMatch = matches.get(match);
         if (sharedMatch != null) {
             return sharedMatch;
+        }
+        if (!match.shadowRuleIds().isEmpty()) {
+            unreservedShadowBytes += MATCH_OVERHEAD_BYTES;
+        }
+        for (String id : match.shadowRuleIds()) {
+            unreservedShadowBytes +=
+                    REFERENCE_BYTES + (ruleIds.containsKey(id) ? 0 : 2 * (RULE_ID_OVERHEAD_BYTES + id.length()));
         }
         sharedMatch = new RuleMatcher.Match(
                 match.verdict(), shareIds(match.ruleIds()), shareIds(match.shadowRuleIds()), match.isShadowTruncated());

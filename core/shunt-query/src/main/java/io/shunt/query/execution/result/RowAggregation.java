@@ -191,7 +191,7 @@ public final class RowAggregation implements Aggregation {
             case CLEAR -> {}
         }
         // The decision log encodes a small screen on the event loop, and tells it by this size.
-        rowBytes += isPart ? 0 : MatchPool.estimateHeapBytes(match);
+        rowBytes += isPart ? 0 : MatchPool.estimateHeapBytes(match) + MatchPool.estimateShadowBytes(match);
         return operator.listsClearRows() || match.verdict() != Verdict.CLEAR
                 ? listRow(row, match, row.getDemand(), summary)
                 : null;

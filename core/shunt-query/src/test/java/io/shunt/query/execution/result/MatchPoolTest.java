@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.codec.MatchCodec;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.query.admission.HeapBudget;
+import io.shunt.query.admission.MemoryBudget;
+import io.shunt.query.cost.Lane;
 import io.shunt.rules.DeltaIndex;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +45,41 @@ class MatchPoolTest {
             assertThat(match).isEqualTo(expected);
             assertThat(match.match().ruleIds()).isInstanceOf(PackedRuleIds.class);
         }
+    }
+
+    @Test
+    void reservesMemoryForEachDistinctSetOfShadowRules() {
+        var budget = new MemoryBudget(new HeapBudget(1L << 30));
+        var chargedPool = new MatchPool(budget.createReservation(Lane.SWEEP, 1L));
+        chargedPool.replaceMatch(null, createShadowMatch(0));
+        long firstBytes = budget.getUsedBytes();
+
+        chargedPool.replaceMatch(null, createShadowMatch(0));
+        assertThat(budget.getUsedBytes()).isEqualTo(firstBytes);
+        IntStream.range(1, 1_000).forEach(index -> chargedPool.replaceMatch(null, createShadowMatch(index)));
+
+        assertThat(budget.getUsedBytes() - firstBytes).isGreaterThan(999 * 32 * 4);
+    }
+
+    @Test
+    void retainsABoundedNumberOfEncodingsWithShadowRules() {
+        IntStream.range(0, 2_000)
+                .forEach(index -> pool.decodeMatch(
+                        MatchCodec.encode(createShadowMatch(index), 0).toByteString()));
+        ByteString encoding = MatchCodec.encode(createShadowMatch(2_000), 0).toByteString();
+
+        DeltaIndex.CountedMatch first = pool.decodeMatch(encoding);
+        DeltaIndex.CountedMatch second = pool.decodeMatch(encoding);
+
+        assertThat(second).isNotSameAs(first);
+        assertThat(second.match()).isSameAs(first.match()).isEqualTo(createShadowMatch(2_000));
+    }
+
+    private static RuleMatcher.Match createShadowMatch(int firstIndex) {
+        List<String> ids = IntStream.range(firstIndex, firstIndex + 32)
+                .mapToObj("%040d"::formatted)
+                .toList();
+        return new RuleMatcher.Match(Verdict.CLEAR, List.of(), ids, /* isShadowTruncated= */ false);
     }
 
     private static ByteString encodeMatch(int blockingRuleCount) {
