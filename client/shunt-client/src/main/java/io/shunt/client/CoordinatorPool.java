@@ -161,9 +161,7 @@ final class CoordinatorPool implements Coordinators {
             Failure refusal = link.getRefusal();
             if (refusal != null) {
                 refusals.add(refusal);
-                if ((topologyEpoch < 0 || link.getMember() != null)
-                        && refusal.getMessage()
-                                .startsWith(Tokens.createUnknownTokenError().getMessage())) {
+                if ((topologyEpoch < 0 || link.getMember() != null) && Tokens.isTokenRefusal(refusal)) {
                     tokenRefusal = refusal;
                 }
             }

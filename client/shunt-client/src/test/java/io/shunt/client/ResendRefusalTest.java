@@ -2,16 +2,20 @@ package io.shunt.client;
 
 import static io.shunt.client.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
 import io.shunt.client.ScriptedCoordinator.Exchange;
+import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
+import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -119,6 +123,32 @@ class ResendRefusalTest {
         assertThat(getErrorCode(refused)).isEqualTo(ErrorCode.CATALOG_UNAVAILABLE);
         assertThat(refused.exceptionNow()).hasMessageContaining("expired certificate");
         assertThat(answered.resultNow().storeOutcome()).isNotDone();
+    }
+
+    @Test
+    void reportsAnExpiredTokenAfterAReconnect() {
+        cluster.setHandler(Exchange::answerUnstored);
+        var answered = cluster.screen(0);
+        cluster.waitFor(answered);
+        cluster.network.drop((_, _, _) -> true);
+        cluster.runFor(20);
+        TokenGrant grant =
+                TokenGrant.newBuilder().setName("belt").setExpiresAtMillis(1).build();
+        var expiry = (ShuntException) catchThrowable(() -> Tokens.checkNotExpired(grant, cluster.clientNode.getLoop()));
+        Envelope refusal = Envelope.newBuilder()
+                .setClient(ClientMessage.newBuilder()
+                        .setResponse(Response.newBuilder().setFailure(Failures.fromException(expiry))))
+                .build();
+        for (String peerId : List.of("host-0:1", "coordinator-1")) {
+            cluster.engine.onMessage(cluster.clientNode.getPeer(peerId), refusal, 0);
+            cluster.engine.onDisconnect(cluster.clientNode.getPeer(peerId));
+        }
+
+        var refused = cluster.screen(0);
+        cluster.runFor(60_000);
+
+        assertThat(getErrorCode(refused)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        assertThat(answered.resultNow().storeOutcome()).isCompletedExceptionally();
     }
 
     static void refuseWrite(Exchange exchange) {

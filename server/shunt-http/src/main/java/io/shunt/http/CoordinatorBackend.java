@@ -1,6 +1,8 @@
 package io.shunt.http;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import io.shunt.client.ClientEngine;
 import io.shunt.client.ScreenForwarder;
 import io.shunt.client.ShuntClient;
@@ -98,8 +100,16 @@ public final class CoordinatorBackend implements Backend, Component {
 
     @Override
     public @Nullable ShuntClient findClient(ByteString tokenHash) {
-        Caller caller = isTokenKnown.test(tokenHash) ? callerByTokenHash.get(tokenHash) : null;
-        return caller == null ? null : caller.client();
+        if (!isTokenKnown.test(tokenHash)) {
+            return null;
+        }
+        Caller caller = callerByTokenHash.get(tokenHash);
+        if (caller == null) {
+            throw new ShuntException(
+                    ErrorCode.CATALOG_UNAVAILABLE,
+                    "the token is valid, but this coordinator has not adopted the catalog's topology; see its log");
+        }
+        return caller.client();
     }
 
     @Override

@@ -219,6 +219,15 @@ class HttpServerTest {
     }
 
     @Test
+    void reportsAnOutageForAValidTokenThatItsTopologyLacks() throws Exception {
+        RawConnection connection = start(TestServer.LIMITS);
+        server.setTokens();
+        server.setLeasedTokens(TestServer.TOKEN);
+
+        assertError(connection.send(formatPost("/v1/scans", "")).readResponse(), 503, "CATALOG_UNAVAILABLE");
+    }
+
+    @Test
     void sendsContinueOnlyForAnAdmittedRequest() throws Exception {
         RawConnection connection = start(TestServer.LIMITS);
 
@@ -525,6 +534,18 @@ class HttpServerTest {
                 .addAllRuleIds(Collections.nCopies(5_000, "rule"));
         wideRow.getResultBuilder().setRows(0, row.build().toByteString());
         server.respond(wideRow);
+        assertError(other.readResponse(), 429, "OVERLOADED");
+
+        other.send(formatPost("/v1/sweep", SWEEP_BODY));
+        Response.Builder shadowRows = createResult(100);
+        for (int index = 0; index < 100; index++) {
+            RowVerdict.Builder shadowRow = RowVerdictCodec.decode(
+                            shadowRows.getResult().getRows(index))
+                    .toBuilder()
+                    .addAllShadowRuleIds(Collections.nCopies(32, "s".repeat(100)));
+            shadowRows.getResultBuilder().setRows(index, shadowRow.build().toByteString());
+        }
+        server.respond(shadowRows);
         assertError(other.readResponse(), 429, "OVERLOADED");
     }
 

@@ -3,6 +3,7 @@ package io.shunt.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.metrics.Metrics;
@@ -39,11 +40,12 @@ final class TestServer implements AutoCloseable, Component {
 
     final Metrics metrics = new Metrics();
     volatile String unreadyReason;
+    private volatile List<ByteString> leasedTokenHashes = List.of();
 
     private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
     private final NettyEventLoop loop = new NettyEventLoop("test-loop", metrics);
     private final CoordinatorBackend backend =
-            new CoordinatorBackend(loop, metrics, this, _ -> true, () -> unreadyReason);
+            new CoordinatorBackend(loop, metrics, this, hash -> leasedTokenHashes.contains(hash), () -> unreadyReason);
     private final HttpServer server;
 
     TestServer(HttpLimits limits, TlsFiles tls) throws IOException {
@@ -74,6 +76,7 @@ final class TestServer implements AutoCloseable, Component {
     }
 
     void setTokens(List<TokenRole> roles, String... tokens) {
+        setLeasedTokens(tokens);
         ClusterState.Builder state = ClusterState.newBuilder();
         Stream.of(tokens)
                 .forEach(token -> state.addTokensBuilder()
@@ -82,6 +85,11 @@ final class TestServer implements AutoCloseable, Component {
                         .setTokenHash(Tokens.hashToken(token)));
         CompletableFuture.runAsync(() -> backend.onTopology(new Topology(state.build())), loop::execute)
                 .join();
+    }
+
+    /** Changes the tokens of the latest pin, without a new topology. */
+    void setLeasedTokens(String... tokens) {
+        leasedTokenHashes = Stream.of(tokens).map(Tokens::hashToken).toList();
     }
 
     Received takeMessage() throws InterruptedException {

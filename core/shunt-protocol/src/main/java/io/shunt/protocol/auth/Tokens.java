@@ -6,6 +6,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.security.SecureRandom;
@@ -24,6 +25,8 @@ public final class Tokens {
     public static final String RECOVERY_NAME_PREFIX = "recovery:";
 
     private static final int TOKEN_BYTES = 32;
+    private static final String UNKNOWN_TOKEN_MESSAGE = "the token is unknown or revoked";
+    private static final String EXPIRED_TOKEN_PREFIX = "token name=";
 
     private Tokens() {}
 
@@ -52,8 +55,11 @@ public final class Tokens {
         if (grant.hasExpiresAtMillis() && clock.wallTimeMillis() >= grant.getExpiresAtMillis()) {
             throw new ShuntException(
                     ErrorCode.UNAUTHENTICATED,
-                    "token name='%s' expired at %s"
-                            .formatted(grant.getName(), Instant.ofEpochMilli(grant.getExpiresAtMillis())));
+                    "%s'%s' expired at %s"
+                            .formatted(
+                                    EXPIRED_TOKEN_PREFIX,
+                                    grant.getName(),
+                                    Instant.ofEpochMilli(grant.getExpiresAtMillis())));
         }
     }
 
@@ -79,6 +85,12 @@ public final class Tokens {
     }
 
     public static ShuntException createUnknownTokenError() {
-        return new ShuntException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+        return new ShuntException(ErrorCode.UNAUTHENTICATED, UNKNOWN_TOKEN_MESSAGE);
+    }
+
+    /** Returns whether a coordinator of any release has refused the token. A failed TLS handshake has the same code. */
+    public static boolean isTokenRefusal(Failure failure) {
+        return failure.getMessage().startsWith(UNKNOWN_TOKEN_MESSAGE)
+                || failure.getMessage().startsWith(EXPIRED_TOKEN_PREFIX);
     }
 }
