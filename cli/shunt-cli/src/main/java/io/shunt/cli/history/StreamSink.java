@@ -60,7 +60,7 @@ final class StreamSink implements FeedSink {
         }
         if (cursorFile != null) {
             outputSync.syncOutput();
-            DurableFiles.replace(cursorFile, cursor + "\n");
+            DurableFiles.replace(DurableFiles.resolveOutputFile(cursorFile), cursor + "\n");
         }
     }
 
