@@ -39,6 +39,13 @@ tests:
     promql_expr_test:
       - {eval_time: 4m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntScreensRejected"}', value: 1}]}
 
+  - name: Screens that a gateway rejects page
+    interval: 1m
+    input_series:
+      - {series: 'shunt_gateway_queries_total{type="screen",outcome="INVALID_ARGUMENT"}', values: 0+600x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: [{labels: '{alertname="ShuntGatewayScreensRejected"}', value: 1}]}
+
   - name: Screens that stop arriving raise an alert
     interval: 1m
     input_series:

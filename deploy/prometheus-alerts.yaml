@@ -27,6 +27,17 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of screens get no verdict, because their token or content is invalid."
 
+      # Needs a scrape of each gateway's /metrics, from the gateway's machine.
+      - alert: ShuntGatewayScreensRejected
+        expr: >
+          sum(rate(shunt_gateway_queries_total{type="screen",
+            outcome=~"INVALID_ARGUMENT|OUTSIDE_RETENTION|UNAUTHENTICATED|PERMISSION_DENIED|LIMIT_EXCEEDED"}[2m]))
+          / sum(rate(shunt_gateway_queries_total{type="screen"}[2m])) > 0.01
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the gateways' screens get no verdict, because their token or content is invalid."
+
       - alert: ShuntScreensStopped
         expr: >
           sum(rate(shunt_queries_total{type="screen"}[5m])) == 0
@@ -81,7 +92,7 @@ groups:
           summary: "{{ $labels.node }} is {{ $value }} rule versions behind."
 
       - alert: ShuntCatalogHistoryLong
-        expr: max(shunt_catalog_head_version) > 100000
+        expr: max(shunt_catalog_versions) > 100000
         labels: {severity: ticket}
         annotations:
           summary: "The catalog has {{ $value }} rule versions, and never truncates them. See Start a new history in recovery.md."

@@ -149,6 +149,8 @@ public final class CatalogReplica implements Component {
         metrics.registerGauge(
                 "catalog_head_version", () -> (double) stateMachine.getState().headVersion());
         metrics.registerGauge(
+                "catalog_versions", () -> stateMachine.getState().history().getVersionCount());
+        metrics.registerGauge(
                 "approval_last_disabled_timestamp_seconds",
                 () -> stateMachine.getState().topology().getApprovalDisabledAtMillis() / 1_000.0);
         metrics.registerGauge("tokens_expiring", () -> (double) TokenExpiry.countExpiringTokens(

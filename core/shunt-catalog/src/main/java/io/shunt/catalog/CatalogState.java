@@ -107,6 +107,11 @@ public record CatalogState(
             return matchingVersionByFirstVersion.floorEntry(version).getValue();
         }
 
+        /** A recovery leaves gaps between the versions' numbers. */
+        synchronized int getVersionCount() {
+            return versionByNumber.size();
+        }
+
         public synchronized long getByteCount() {
             return byteCount;
         }

@@ -321,6 +321,7 @@ class PinTest {
         cluster.getLog(2).holdApply();
         var _ = cluster.startCall(createUpsert("second"));
         cluster.runUntil(() -> cluster.readMetric("catalog-0", "catalog_head_version") == 2);
+        assertThat(cluster.readMetric("catalog-0", "catalog_versions")).isEqualTo(2);
         cluster.nodeById.get("coordinator-0").crash();
         cluster.runUntil(() -> cluster.readMetric("catalog-0", "rule_version") == 2);
     }

@@ -63,7 +63,7 @@ public final class GatewayBackend implements Backend {
 
     @Override
     public OutcomeRecorder getOutcomeRecorder() {
-        return OutcomeRecorder.NONE;
+        return new GatewayOutcomes(client.getMetrics());
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * refused or timed out before it, nor a result that became late afterwards. Thread-safe.
  */
 public interface OutcomeRecorder {
-    /** For a server outside a coordinator. */
+    /** For a server whose queries are not counted. */
     OutcomeRecorder NONE = new OutcomeRecorder() {
         @Override
         public long createQueryId(long randomBits) {
