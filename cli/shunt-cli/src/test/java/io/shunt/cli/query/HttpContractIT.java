@@ -673,6 +673,8 @@ class HttpContractIT {
                         .isNotEmpty()
                         // It needs TLS, so ProductionClusterIT checks it.
                         .filteredOn(name -> !name.equals("shunt_certificate_expiry_timestamp_seconds"))
+                        // Only a gateway has it, so GatewayOutcomesTest checks it.
+                        .filteredOn(name -> !name.equals("shunt_gateway_queries_total"))
                         .isSubsetOf(exportedNames);
             }
         });
