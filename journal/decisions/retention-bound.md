@@ -26,8 +26,13 @@ These were compared by reasoning. Only the last was built.
 
 ## The full disk
 
-A pin needs the catalog, which may share the full disk and be unable to answer. So a full disk purges without it after 10 s. Its report is capped at B, and a node that is cut off does not report.
+A pin needs the catalog, which may share the full disk and be unable to answer. So a full disk purges without it after 10 s. A node whose purges exceed B sends no report, and counts as silent.
 The watermark thus counts as premature: the replica refuses the range, and its peers keep the scans. Waiting instead would keep such a machine full until an operator deletes something.
+
+## A wrong first version
+
+Such a node first capped its report at B by its own clock. The script for K79 passed once, and showed the bug in its second run: the nodes had started with slow clocks while the increase was pending, and reported that they had purged nothing.
+The increase now stays pending until their clocks are past their purges. If every clock stays behind for the previous retention plus 15 minutes, a store takes its purges for those of a formerly fast clock, and reports without them.
 
 ## Evidence
 

@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.IntakeHealth;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.protocol.wire.RetentionReport;
 import io.shunt.protocol.wire.ScanDigest;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
@@ -483,10 +484,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .addAllCopies(listCopies())
                 .setSpareBytes(canCopy ? store.freeSpace.pollSpareBytes() : 0);
         ClusterState state = topology.getState();
-        if (store.isOpen() && (state.getRetentionIncrease().hasPending() || state.getIsRetentionUnconfirmed())) {
-            health.setRetention(store.purgePolicy
-                    .describePurges(state.getIsRetentionUnconfirmed())
-                    .setTopologyEpoch(state.getEpoch())
+        RetentionReport.Builder report =
+                store.isOpen() && (state.getRetentionIncrease().hasPending() || state.getIsRetentionUnconfirmed())
+                        ? store.purgePolicy.describePurges(state.getIsRetentionUnconfirmed())
+                        : null;
+        if (report != null) {
+            health.setRetention(report.setTopologyEpoch(state.getEpoch())
                     .setRecordedRetentionMillis(store.state.getRetentionMillis()));
         }
         long rowCount = store.state.getGroupIds().stream()

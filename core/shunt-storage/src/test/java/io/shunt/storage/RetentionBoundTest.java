@@ -164,6 +164,24 @@ class RetentionBoundTest {
         assertThat(cluster.readUnexpiredRows(0).status).isEqualTo(COMPLETE);
     }
 
+    @Test
+    void refusesAPurgedRangeAfterAnIncreaseUnderSlowClocks() {
+        ScanRange range = createRangeAround(cluster.getTime());
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(RETENTION.plusSeconds(10));
+        setClockError(Duration.ofHours(-2));
+        cluster.restartAll();
+        cluster.increaseRetention(LONG_RETENTION);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        setClockError(Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.topology.getState().getRetentionIncrease().hasPending())
+                .isFalse();
+        assertThat(cluster.read(0, range).status).isEqualTo(OUTSIDE_RETENTION);
+    }
+
     static IntStream listSeeds() {
         return IntStream.rangeClosed(1, Integer.getInteger("retention.seeds", 40));
     }

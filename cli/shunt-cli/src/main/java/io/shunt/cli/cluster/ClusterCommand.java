@@ -10,6 +10,7 @@ import io.shunt.launcher.LaunchOptions;
 import io.shunt.launcher.LocalCluster;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.node.server.StatusFile;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.wire.FleetStatus;
@@ -80,6 +81,14 @@ public final class ClusterCommand {
             getOut().printf(
                             "%d nodes are ready; started %d in %.1f s%n",
                             directory.getNodeIds().size(), startedCount, (System.nanoTime() - startNanos) / 1e9);
+            for (String nodeId : directory.getNodeIds()) {
+                String status = cluster.readStatus(nodeId);
+                if (!status.equals(StatusFile.READY)) {
+                    getOut().printf(
+                                    "%s serves, and is still %s; stop no other replica until shunt status shows it as ready%n",
+                                    nodeId, status);
+                }
+            }
         }
         getOut().println("HTTP API and console: "
                 + directory

@@ -77,15 +77,19 @@ public final class PurgePolicy {
     }
 
     /**
-     * Returns what the catalog leader needs to end an increase.
+     * Returns what the catalog leader needs to end an increase, or null while the store has purged rows that the clocks call
+     * unexpired. The clocks may be behind, and the bound would then omit those rows.
      *
      * @param isRetentionUnconfirmed whether the catalog may have forgotten the retention by which this store has purged
      */
-    public RetentionReport.Builder describePurges(boolean isRetentionUnconfirmed) {
+    public RetentionReport.@Nullable Builder describePurges(boolean isRetentionUnconfirmed) {
         Watermark watermark = getWatermark.get();
         long maxSecond = isRetentionUnconfirmed ? toSecond(clocks.getPresentMillis()) : getRetainedSecond();
+        if (watermark.getSecond() > maxSecond || isPurgedEarly(watermark, maxSecond, Long.MAX_VALUE)) {
+            return null;
+        }
         long purgedSecond = Math.max(
-                Math.min(watermark.getSecond(), maxSecond),
+                watermark.getSecond(),
                 watermark.getPurgedSeconds().selectRange(0, maxSecond).getToSecond());
         return RetentionReport.newBuilder()
                 .setPurgedBeforeMillis(1_000 * purgedSecond)
