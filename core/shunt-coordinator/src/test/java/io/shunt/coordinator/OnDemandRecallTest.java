@@ -22,6 +22,7 @@ import io.shunt.worker.scoring.ScorerLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,15 +62,32 @@ class OnDemandRecallTest {
     void previewTakesNoVerdictOfOtherScorersForARowThatNeedsAScore(String policy) {
         startCluster(policy, 8_000_000, 300);
         assertRows(cluster.sweep(60_000), 1, 1);
-        cluster.workers
-                .values()
-                .forEach(worker -> worker.scorerByDigest.put(6L, StandInScorer.createWithoutCost("risk")));
-        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
-                .setEpoch(2)
-                .setScorerDigest(6)
-                .build());
+        activateScorers(6);
 
         assertRows(sendRecall(RecallQuery.newBuilder().setProposal(ByteString.copyFromUtf8("version 2"))), 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void everyQueryMatchesTheModelAcrossChangesOfRulesAndScorers(long seed) {
+        var random = new SplittableRandom(seed);
+        startCluster(List.of("adaptive", "score-first", "switch-order").get((int) (seed % 3)), 8_000_000, 30);
+        long version = 2;
+        activateVersion(version);
+        for (int step = 0; step < 60; step++) {
+            switch (random.nextInt(5)) {
+                case 0 -> activateVersion(++version);
+                case 1 -> activateScorers(100L + step);
+                case 2 -> assertRows(cluster.sweep(60_000), version, version);
+                case 3 -> assertRows(sendRecall(RecallQuery.newBuilder()), version, version);
+                default ->
+                    assertRows(
+                            sendRecall(RecallQuery.newBuilder()
+                                    .setProposal(ByteString.copyFromUtf8("version " + (version + 1)))),
+                            version,
+                            version + 1);
+            }
+        }
     }
 
     /** With a large catalog, the delta rebases the verdicts. A recall of over 4,096 rows archives them. */
@@ -163,6 +181,16 @@ class OnDemandRecallTest {
                         .scorer("image")
                         .minScore(IMAGE_SCORE)
                         .build());
+    }
+
+    private void activateScorers(long digest) {
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.scorerByDigest.put(digest, StandInScorer.createWithoutCost("risk")));
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .setScorerDigest(digest)
+                .build());
     }
 
     /** The workers drop the other versions. */
