@@ -143,8 +143,8 @@ class ScorerFailureTest {
 
     @Test
     void blamesNoSoundRowThatWaitsForACore() {
-        cluster.beforeScoring = (scan, processor) -> processor.burn(isPoison(scan) ? MILLISECONDS.toNanos(300) : 0);
-        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.1));
+        cluster.beforeScoring = (scan, processor) -> processor.burn(isPoison(scan) ? MILLISECONDS.toNanos(900) : 0);
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
 
         assertThat(cluster.await(cluster.screen(SCANS, 2_000)).getFailure().getCode())
                 .isEqualTo("DEADLINE_EXCEEDED");

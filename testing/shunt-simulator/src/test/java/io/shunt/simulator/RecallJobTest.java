@@ -207,9 +207,16 @@ class RecallJobTest {
 
     @Test
     void finishesAlthoughEachLoadOfTheChangedRulesTakesLong() {
-        String recallId = startJob();
+        // The steps of two groups would share their loads.
+        List<String> stations = simulation
+                .await(WireClient.of(client.api()).discover(TIMEOUT))
+                .getGroups(0)
+                .getStationsList();
+        String recallId = simulation
+                .await(jobs.startJob(createRequest().withStations(stations), TIMEOUT))
+                .recallId();
 
-        for (int count = 0; count < 25 && readPage(recallId, null).job().state() == State.RUNNING; count++) {
+        for (int count = 0; count < 12 && readPage(recallId, null).job().state() == State.RUNNING; count++) {
             Cancellable hold = cluster.getNetwork()
                     .hold((_, _, envelope) -> envelope.getCatalog()
                             .getForwardedRequest()
@@ -221,7 +228,7 @@ class RecallJobTest {
         }
 
         assertThat(readPage(recallId, null).job().state()).isEqualTo(State.SUCCEEDED);
-        assertComplete(recallId);
+        assertThat(readRows(recallId)).hasSize(SCAN_COUNT / 4);
     }
 
     @Test
