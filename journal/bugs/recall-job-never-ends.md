@@ -14,4 +14,4 @@
 
 Each step still loads the delta. Keeping it between steps would save at most a third of such a job's time, and needs a reservation that no query owns. A job still fails if the rules that differ between its version and the active one exceed 64 MiB.
 
-**Test.** `RecallJobTest.endsAlthoughNewScansArriveFasterThanItReads` and `finishesAlthoughEachLoadOfTheChangedRulesTakesLong`; `VersionDeltaTest.deltaOfTheEndVersionsDoesNotGrowWithRepeatedChanges`.
+**Test.** `RecallJobTest.endsAlthoughNewScansArriveFasterThanItReads`; `GroupStepsTest`; `VersionDeltaTest.deltaOfTheEndVersionsDoesNotGrowWithRepeatedChanges`.

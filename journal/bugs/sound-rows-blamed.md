@@ -18,4 +18,4 @@ An isolated call yields before it has that evidence only to a more urgent row, a
 
 **Cost.** Isolated rows that hang are listed more slowly, and their query can time out instead. With a worker of 0.5.0, its `OVERDUE` still counts.
 
-**Test.** `ScorerFailureTest.blamesNoSoundRowWhileTheWorkersPause` and `blamesNoSoundRowThatWaitsForACore`; `ProcessSandboxTest` for the state of a blocked call.
+**Test.** `ScorerFailureTest.blamesNoSoundRowWhileTheWorkersPause`; `ProcessSandboxTest` for the state and own time of a blocked call; `OwnTimeTest` for a starved or paused one.

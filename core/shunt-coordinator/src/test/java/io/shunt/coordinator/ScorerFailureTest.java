@@ -142,19 +142,6 @@ class ScorerFailureTest {
     }
 
     @Test
-    void blamesNoSoundRowThatWaitsForACore() {
-        cluster.beforeScoring = (scan, processor) -> processor.burn(isPoison(scan) ? MILLISECONDS.toNanos(900) : 0);
-        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
-
-        assertThat(cluster.await(cluster.screen(SCANS, 2_000)).getFailure().getCode())
-                .isEqualTo("DEADLINE_EXCEEDED");
-
-        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0));
-        cluster.scheduler.runFor(Duration.ofSeconds(5));
-        assertExactResult(cluster.await(cluster.screen(SCANS, 2_000)), SCANS, 1);
-    }
-
-    @Test
     void waitsForScorersThatAreSlowOnEveryRow() {
         cluster.beforeScoring = (_, processor) -> processor.sleep(MILLISECONDS.toNanos(200));
 

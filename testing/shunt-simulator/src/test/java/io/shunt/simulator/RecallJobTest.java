@@ -25,7 +25,6 @@ import io.shunt.client.RecallJobs;
 import io.shunt.client.WireClient;
 import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.codec.DecisionCodec;
-import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -203,32 +202,6 @@ class RecallJobTest {
         nodes.forEach(node -> cluster.restart(node, Fault.Disk.KEEP, 0));
 
         assertComplete(recallId);
-    }
-
-    @Test
-    void finishesAlthoughEachLoadOfTheChangedRulesTakesLong() {
-        // The steps of two groups would share their loads.
-        List<String> stations = simulation
-                .await(WireClient.of(client.api()).discover(TIMEOUT))
-                .getGroups(0)
-                .getStationsList();
-        String recallId = simulation
-                .await(jobs.startJob(createRequest().withStations(stations), TIMEOUT))
-                .recallId();
-
-        for (int count = 0; count < 12 && readPage(recallId, null).job().state() == State.RUNNING; count++) {
-            Cancellable hold = cluster.getNetwork()
-                    .hold((_, _, envelope) -> envelope.getCatalog()
-                            .getForwardedRequest()
-                            .getRequest()
-                            .hasGetDelta());
-            runFor(Duration.ofSeconds(12));
-            hold.cancel();
-            runFor(Duration.ofMillis(20));
-        }
-
-        assertThat(readPage(recallId, null).job().state()).isEqualTo(State.SUCCEEDED);
-        assertThat(readRows(recallId)).hasSize(SCAN_COUNT / 4);
     }
 
     @Test

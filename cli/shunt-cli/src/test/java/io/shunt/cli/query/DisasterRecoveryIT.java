@@ -201,10 +201,11 @@ class DisasterRecoveryIT {
                 .isEmpty();
 
         api.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
-        assertSweep(
-                api.withToken(ProcessFile.read(CLUSTER.getDirectory().getProcessFile())
-                        .token()),
-                4_001);
+        ApiCaller admin = api.withToken(
+                ProcessFile.read(CLUSTER.getDirectory().getProcessFile()).token());
+        sweep(admin).assertError(503, "INPUT_UNAVAILABLE");
+        assertThat(CLUSTER.run("catalog", "accept-loss").errors()).isEmpty();
+        assertSweep(admin, 4_001);
     }
 
     /** The directory is opened again, because commands have changed the cluster file. */

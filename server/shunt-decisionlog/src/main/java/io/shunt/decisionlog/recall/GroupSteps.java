@@ -185,12 +185,15 @@ final class GroupSteps {
                 running.receivedBytes));
     }
 
-    /** The load of the changed rules takes as long for any number of candidates, so a slow one makes the steps longer. */
     private void resizeSteps(Call ended, long loadNanos) {
+        candidateCount = computeCandidateCount(candidateCount, loop.nanoTime() - ended.startNanos, loadNanos);
+    }
+
+    /** The load of the changed rules takes as long for any number of candidates, so a slow one makes the steps longer. */
+    static int computeCandidateCount(int previousCount, long stepNanos, long loadNanos) {
         long targetNanos =
                 Math.min(Math.max(TARGET_STEP_NANOS, 2 * loadNanos), (Limits.MAX_DEADLINE.toNanos() - loadNanos) / 3);
-        double factor = (double) Math.max(1, targetNanos)
-                / (double) Math.max(1, loop.nanoTime() - ended.startNanos - loadNanos);
-        candidateCount = (int) Math.ceil(candidateCount * Math.min(factor, MAX_GROWTH_FACTOR));
+        double factor = (double) Math.max(1, targetNanos) / (double) Math.max(1, stepNanos - loadNanos);
+        return (int) Math.ceil(previousCount * Math.min(factor, MAX_GROWTH_FACTOR));
     }
 }

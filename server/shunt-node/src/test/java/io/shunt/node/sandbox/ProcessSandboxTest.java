@@ -13,6 +13,7 @@ import io.shunt.node.ScorerDigests;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.ScorerFaults;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.runtime.OwnTime;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.scoring.BatchResult;
 import io.shunt.worker.scoring.BatchRunner.CallState;
@@ -205,6 +206,12 @@ class ProcessSandboxTest {
                             TIMEOUT))
                     .isTrue();
             assertThat(spinning.getCallState()).isEqualTo(CallState.RUNNABLE);
+
+            long blockedNanos = blocked.sampleOwnNanos();
+            long ownerNanos = owner.sampleOwnNanos();
+            assertThat(waitUntil(() -> owner.sampleOwnNanos() > ownerNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+            assertThat(blocked.sampleOwnNanos()).isLessThanOrEqualTo(blockedNanos + 2 * OwnTime.INTERVAL_NANOS);
         }
     }
 
