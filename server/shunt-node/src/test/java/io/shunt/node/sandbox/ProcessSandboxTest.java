@@ -207,11 +207,12 @@ class ProcessSandboxTest {
                     .isTrue();
             assertThat(spinning.getCallState()).isEqualTo(CallState.RUNNABLE);
 
-            long blockedNanos = blocked.sampleOwnNanos();
-            long ownerNanos = owner.sampleOwnNanos();
-            assertThat(waitUntil(() -> owner.sampleOwnNanos() > ownerNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+            var _ = blocked.truncateBatch();
+            long blockedNanos = blocked.getOwnNanos();
+            long ownerNanos = owner.getOwnNanos();
+            assertThat(waitUntil(() -> owner.getOwnNanos() > ownerNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
                     .isTrue();
-            assertThat(blocked.sampleOwnNanos()).isLessThanOrEqualTo(blockedNanos + 2 * OwnTime.INTERVAL_NANOS);
+            assertThat(blocked.getOwnNanos()).isLessThanOrEqualTo(blockedNanos + 2 * OwnTime.INTERVAL_NANOS);
         }
     }
 
