@@ -154,7 +154,11 @@ final class OverdueCalls {
         boolean mayBeBlocked = followsBlockingCall
                 && (call.getState() == BatchRunner.CallState.WAITING
                         || nowNanos - call.overdueSinceNanos >= SPIN_LOCK_NANOS);
-        if (call.getState() != BatchRunner.CallState.BLOCKED && !mayBeBlocked) {
+        boolean isBlockedForLong = call.getState() == BatchRunner.CallState.BLOCKED
+                && (nowNanos - call.overdueSinceNanos >= SPIN_LOCK_NANOS
+                        || callByPayload.values().stream()
+                                .anyMatch(other -> other.sampleOwnNanos() >= BLOCKING_CALL_NANOS));
+        if (!isBlockedForLong && !mayBeBlocked) {
             if (nowNanos + STATE_POLL_NANOS < deadlineNanos) {
                 call.isolatedJob = queue.loop.schedule(STATE_POLL_NANOS, () -> duplicateIfBlocked(call, deadlineNanos));
             }

@@ -53,7 +53,7 @@ public final class ScoreRequestServer implements Component {
         }
         // A repeat takes the place of the earlier request, whose reply may have been lost.
         endRequest(key);
-        var replier = new Replier(key);
+        var replier = new Replier(key, request.hasReportAfterNanos());
         int byteCount = request.getPayload().size() + REQUEST_OVERHEAD_BYTES;
         if (heldBytes + byteCount > MAX_HELD_BYTES) {
             replier.onFailure(
@@ -112,7 +112,11 @@ public final class ScoreRequestServer implements Component {
     private final class Replier implements ScoreListener {
         private final RequestKey key;
 
-        Replier(RequestKey key) {
+        /** A coordinator that has not asked for it would take a report for scores. */
+        private final boolean reportsOwnTime;
+
+        Replier(RequestKey key, boolean reportsOwnTime) {
+            this.reportsOwnTime = reportsOwnTime;
             this.key = key;
         }
 
@@ -140,7 +144,7 @@ public final class ScoreRequestServer implements Component {
         }
 
         void reportOwnTime(long ownNanos) {
-            if (ownNanos > 0) {
+            if (reportsOwnTime && ownNanos > 0) {
                 sendReply(ScoreReply.newBuilder().setOwnNanos(ownNanos));
             }
         }

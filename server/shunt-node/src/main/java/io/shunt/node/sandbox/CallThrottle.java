@@ -10,6 +10,7 @@ import io.shunt.worker.scoring.BatchRunner.CallState;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class CallThrottle {
         private final ThreadThrottle.Lease lease = throttle.new Lease();
         private volatile @Nullable SuspendableThread thread;
         private final OwnTime ownTime = new OwnTime();
+        private volatile @Nullable Path statusFile;
         private long startCpuNanos;
         private long sampledCpuNanos = -1;
 
@@ -61,6 +63,7 @@ final class CallThrottle {
             var currentThread = (SuspendableThread) Thread.currentThread();
             lease.open(currentThread);
             startCpuNanos = cpuNanos;
+            statusFile = CallWaits.locateStatusFile();
             thread = currentThread;
         }
 
@@ -121,8 +124,6 @@ final class CallThrottle {
         });
         Set<Long> lockOwnerIds =
                 threadBySlot.values().stream().map(ThreadInfo::getLockOwnerId).collect(Collectors.toSet());
-        Set<Long> callThreadIds =
-                threadBySlot.values().stream().map(ThreadInfo::getThreadId).collect(Collectors.toSet());
         threadBySlot.forEach((slotIndex, info) -> {
             Entry entry = requireNonNull(entries.get(slotIndex));
             long cpuNanos = THREADS.getThreadCpuTime(info.getThreadId());
@@ -130,9 +131,9 @@ final class CallThrottle {
             boolean waits = cpuNanos == entry.sampledCpuNanos
                     && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
             entry.sampledCpuNanos = cpuNanos;
-            boolean isBlocked = callThreadIds.contains(info.getLockOwnerId());
+            boolean isBlocked = CallWaits.isBlockedByCall(info, threadBySlot.values());
             // A call that polls is rarely runnable, although it uses CPU time in each interval.
-            boolean waitsByChoice = !isBlocked && (waits || info.getThreadState() != Thread.State.RUNNABLE);
+            boolean waitsByChoice = !isBlocked && (waits || CallWaits.isSleeping(info, entry.statusFile));
             long ownNanos = entry.isOverdue ? entry.ownTime.addSample(System.nanoTime(), cpuNanos, waitsByChoice) : 0;
             CallState state = lockOwnerIds.contains(info.getThreadId())
                     ? CallState.HOLDS_AWAITED_LOCK

@@ -19,7 +19,9 @@ import io.shunt.worker.scoring.BatchResult;
 import io.shunt.worker.scoring.BatchRunner.CallState;
 import io.shunt.worker.scoring.ScorerLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URL;
+import java.nio.channels.Selector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -213,6 +216,41 @@ class ProcessSandboxTest {
             assertThat(waitUntil(() -> owner.getOwnNanos() > ownerNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
                     .isTrue();
             assertThat(blocked.getOwnNanos()).isLessThanOrEqualTo(blockedNanos + 2 * OwnTime.INTERVAL_NANOS);
+        }
+    }
+
+    @Test
+    void countsAPollingWaitAsOwnTimeButNoWaitForASemaphore() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createForClass("risk", PollingScorer.class.getName(), List.of(), Map.of()))) {
+            ScorerProcess.PendingBatch polling = sendBatch(sandbox, new CompletableFuture<>(), "polls");
+            var _ = polling.truncateBatch();
+            assertThat(waitUntil(() -> polling.getOwnNanos() > 25 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+
+            ScorerProcess.PendingBatch blocked = sendBatch(sandbox, new CompletableFuture<>(), "polls");
+
+            assertThat(waitUntil(() -> blocked.getCallState() == CallState.BLOCKED, TIMEOUT))
+                    .isTrue();
+        }
+    }
+
+    public static final class PollingScorer implements Scorer {
+        private final Semaphore permit = new Semaphore(1);
+
+        @Override
+        public int score(Scan scan) {
+            if (scan.parcel().equals("CONTROL")) {
+                return 0;
+            }
+            permit.acquireUninterruptibly();
+            try (Selector selector = Selector.open()) {
+                while (true) {
+                    selector.select(10);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
