@@ -8,6 +8,8 @@
 
 **Fix.** Each recovery adds the lost catalog's id and its range of version numbers to `CatalogLineage.earlier_versions`. A restore refuses a backup if two different catalogs have overlapping ranges. A standby whose numbers follow the original's is accepted. A backup of 0.5.0 has no list, but its own range follows from its `version_floor`.
 
+The first version recorded a restore's floor as its backup's range, and an independent tester (a model) got a cluster to refuse its own backup. `acceptsEveryBackupOfItsOwn` now tries random histories.
+
 Comparing content hashes would miss a backup that ends below the witnesses' version. Copies of a catalog's disks share its id, and stay undetected.
 
 **Test.** `CatalogRecoveryTest.acceptsTheBackupOfACloneOnlyIfItsVersionsFollowThisCatalogs`.

@@ -53,9 +53,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -433,10 +435,33 @@ class CatalogRecoveryTest {
     void secondForcedRecoveryDoesNotDescendFromABackupThatItNeverHad() {
         ClusterState.Builder recovered =
                 ClusterState.newBuilder().setCatalogId(7).setEpoch(VirtualScheduler.START_EPOCH_MILLIS);
-        Lineages.continueLineage(recovered, recovered.build(), 0);
+        Lineages.continueLineage(recovered, recovered.build(), 0, 0);
 
         assertThat(recovered.getLineage().getHighestEpoch()).isGreaterThan(lostTopology.getEpoch());
         assertThat(Lineages.descendsFrom(recovered.build(), lostTopology)).isFalse();
+    }
+
+    /** Each round restores any earlier backup, with or without a floor. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void acceptsEveryBackupOfItsOwn(long seed) {
+        var random = new SplittableRandom(seed);
+        List<ByteString> backups = new ArrayList<>(List.of(backup));
+        long version = 2;
+        for (int round = 0; round < 6; round++) {
+            loseCatalog(List.of());
+            backup = backups.get(random.nextInt(backups.size()));
+            RestoreOptions.Builder options = RestoreOptions.newBuilder();
+            if (random.nextBoolean()) {
+                options.setVersionFloor(version + 5_000).setNewToken(TestCluster.ADMIN);
+            }
+
+            call(createRestore(options));
+
+            version = cluster.upsert("rule-" + round);
+            backups.add(readBackup());
+        }
+        assertThat(listVersions()).first().isEqualTo(version);
     }
 
     @Test

@@ -306,7 +306,7 @@ public final class Backups {
         if (!isBackupKnown && !retiresStations(current, backup)) {
             restoreStations(topology, backup);
         }
-        Lineages.continueLineage(topology, backup, floor);
+        Lineages.continueLineage(topology, backup, floor, backupVersion);
         if (lineage.getAwaitsRestore()) {
             RetentionIncreases.markUnconfirmed(topology);
         }

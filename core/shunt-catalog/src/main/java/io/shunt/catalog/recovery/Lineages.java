@@ -55,8 +55,12 @@ public final class Lineages {
         return !catalogIds.isEmpty() && !otherIds.isEmpty() && Collections.disjoint(catalogIds, otherIds);
     }
 
-    /** Makes {@code topology} continue the catalog that had reached {@code lostTopology} and {@code highestVersion}. */
-    public static void continueLineage(ClusterState.Builder topology, ClusterState lostTopology, long highestVersion) {
+    /**
+     * Makes {@code topology} continue the catalog that had reached {@code lostTopology} and at most {@code highestVersion}. That catalog itself
+     * is known to have used the numbers up to {@code lastOwnedVersion}.
+     */
+    public static void continueLineage(
+            ClusterState.Builder topology, ClusterState lostTopology, long highestVersion, long lastOwnedVersion) {
         CatalogLineage current = topology.getLineage();
         CatalogLineage lost = lostTopology.getLineage();
         long version = Math.max(highestVersion, Math.max(current.getHighestVersion(), lost.getHighestVersion()));
@@ -76,7 +80,7 @@ public final class Lineages {
             topology.getLineageBuilder()
                     .addAllEarlierVersions(Stream.concat(
                                     current.getEarlierVersionsList().stream(),
-                                    listOwnedVersions(lostTopology, version).stream())
+                                    listOwnedVersions(lostTopology, lastOwnedVersion).stream())
                             .distinct()
                             .toList());
         }

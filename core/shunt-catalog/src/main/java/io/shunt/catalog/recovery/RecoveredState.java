@@ -88,10 +88,8 @@ final class RecoveredState {
         ClusterState.Builder topology = PlannedChanges.startChanges(selectTopology(newToken != null))
                 .setGeneration(generation)
                 .setCatalogId(continuesCatalog ? newest.getCatalogId() : generation.getId());
-        Lineages.continueLineage(
-                topology,
-                newest,
-                Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion()));
+        long highestVersion = Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion());
+        Lineages.continueLineage(topology, newest, highestVersion, highestVersion);
         topology.getLineageBuilder().setGenerationNumber(generation.getNumber());
         if (newToken != null) {
             assumeLoss(topology, newToken, wallTimeMillis, random);
