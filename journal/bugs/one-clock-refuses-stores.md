@@ -6,6 +6,6 @@
 
 **Cause.** Before the discovery the client saw no second coordinator, and afterwards it counted the seed as one. A plain store never asked a second.
 
-**Fix.** Only members count, and a call waits for the discovery. A plain store asks other coordinators after `OUTSIDE_RETENTION`, unless they are down. Plain HTTP on the coordinator with the wrong clock still gets that refusal; the manual now tells its caller to keep scans that are after the range.
+**Fix.** Only members count, and a call waits for the discovery. A plain store asks other coordinators after `OUTSIDE_RETENTION`, unless they are down or silent. Plain HTTP on the coordinator with the wrong clock still gets that refusal; the manual now tells its caller to keep scans that are after the range.
 
 **Test.** `ResendRefusalTest.newClientTakesNoSingleCoordinatorsWordForATime`. `StoreTest` now expects three refusals of a time instead of one, with the same outcomes.

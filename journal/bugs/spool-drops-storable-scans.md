@@ -8,6 +8,6 @@
 
 **Fix.** A resend stores the scans of open stations first. It reports a closed or unknown station as `OUTSIDE_RETENTION` only once its scans have expired, and marks a refusal of scans up to a day ahead. `StoreCall.isPermanent` alone decides what is final, and `resend` reports everything else as `OUTCOME_UNKNOWN`. The gateway deletes a file only after a confirmation, or after that code from `resend`.
 
-**Cost.** A scanner in a wrong time zone now fills the spool, and unconfirmed screens then get 504. The limit of a day keeps a wrong year from doing that for good.
+An independent tester (a model) broke the first version twice. The last refusal alone decided, so now every refusal must be permanent. And a scanner in a wrong time zone filled the spool, so scans whose times are refused now get only its first half.
 
 **Test.** `FleetRepairTest.resendStoresWhatItCanAndIsRefusedForGoodOnlyForExpiredScans`, and `ResendRefusalTest.resendReportsOnlyAnExpiryAsPermanent` for every error code.

@@ -46,6 +46,12 @@ final class StoreCall extends RoutedCall<Void> {
     private Kind kind = Kind.STORE;
     private int refusalCount;
 
+    /** The first refusal that is not permanent, or else the last one. A resend ends with it. */
+    private @Nullable Failure decidingRefusal;
+
+    /** Whether each attempt up to the last refusal was refused, and so has stored nothing. */
+    private boolean isAlwaysRefused;
+
     /** The screen whose write this call continues, until that has ended. */
     private @Nullable ScreenCall screen;
 
@@ -150,9 +156,12 @@ final class StoreCall extends RoutedCall<Void> {
         }
         CoordinatorLink link = attempt.getLink();
         (link.getMember() == null ? refusingSeedIds : refusingNodeIds).add(link.getNodeId());
-        refusalCount++;
+        isAlwaysRefused = ++refusalCount == getAttemptCount();
+        decidingRefusal = kind == Kind.RESEND && decidingRefusal != null && !isPermanent(decidingRefusal)
+                ? decidingRefusal
+                : failure;
         if (!needsFurtherRefusal(failure)) {
-            endWithRefusal(failure);
+            endWithRefusal(decidingRefusal);
             return;
         }
         if (holdsReservation) {
@@ -170,7 +179,7 @@ final class StoreCall extends RoutedCall<Void> {
     /**
      * A refusal can come from one coordinator's clock or heap, and a gateway cannot pass it on. So it is final only from a
      * second member, even if that is down or undiscovered now, and from a third if one is connected. A plain store asks again only
-     * about a time, after which its caller would drop the scans, and waits for no member that is down.
+     * about a time, after which its caller would drop the scans, and waits for no member that is down or silent.
      */
     private boolean needsFurtherRefusal(Failure refusal) {
         if (!canAttempt()
@@ -182,7 +191,7 @@ final class StoreCall extends RoutedCall<Void> {
         boolean isMinimumOpen = refusingNodeIds.size() < 2;
         return links.isEmpty()
                 || links.stream().filter(this::canUseLink).anyMatch(link -> switch (link.getConnection()) {
-                    case CONNECTED -> true;
+                    case CONNECTED -> continuesScreen() || !link.isSilent();
                     case DISCONNECTED -> isMinimumOpen && continuesScreen();
                     default -> isMinimumOpen;
                 });
@@ -191,8 +200,7 @@ final class StoreCall extends RoutedCall<Void> {
     private void endWithRefusal(Failure refusal) {
         if (kind == Kind.RESEND && !isPermanent(refusal)) {
             failWithUnknownOutcome(refusal);
-        } else if (refusalCount > 1 && refusalCount == getAttemptCount() && kind == Kind.STORE) {
-            // No attempt has stored anything.
+        } else if (kind == Kind.STORE && isAlwaysRefused && !refusal.getReplacesResponse()) {
             fail(refusal);
         } else {
             failWithRefusal(refusal);
@@ -252,6 +260,10 @@ final class StoreCall extends RoutedCall<Void> {
 
     @Override
     boolean tryHedge() {
+        if (kind == Kind.STORE && decidingRefusal != null && !needsFurtherRefusal(decidingRefusal)) {
+            endWithRefusal(decidingRefusal);
+            return true;
+        }
         if (hasResent) {
             hasResent = false;
             context.getStoreOutages().recordFailedResend(getStation(), nanoTime());

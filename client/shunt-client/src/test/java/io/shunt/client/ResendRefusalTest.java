@@ -98,6 +98,31 @@ class ResendRefusalTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void resendIsNotRefusedForGoodWhileOneCoordinatorFindsItsScanAhead(int index) {
+        cluster.setHandler(ResendRefusalTest::refuseWrite);
+        cluster.get(index).handler = exchange -> exchange.respond(Response.newBuilder()
+                .setFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "ahead").toBuilder()
+                        .setNamesFutureScan(true)));
+
+        var future = cluster.client.resend(List.of(TestCluster.createScan(0)), TIMEOUT);
+        cluster.waitFor(future);
+
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void storeDoesNotWaitForTheRefusalOfAPausedCoordinator() {
+        cluster.setHandler(ResendRefusalTest::refuseWrite);
+        cluster.get(1).node.getLoop().pause();
+
+        var future = cluster.client.store(List.of(TestCluster.createScan(0)), TIMEOUT);
+
+        assertThat(cluster.waitFor(future)).isLessThan(1_500);
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTSIDE_RETENTION);
+    }
+
     @Test
     void takesOneFailedHandshakeDuringAnOutageForUnavailability() {
         cluster.setHandler(Exchange::answerUnstored);

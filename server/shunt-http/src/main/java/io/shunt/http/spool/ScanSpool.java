@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -21,6 +22,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps on disk the scans of each screen that a gateway answers with {@code stored=false}, until the cluster has confirmed
@@ -29,6 +32,8 @@ import java.util.function.Function;
  */
 public final class ScanSpool implements AutoCloseable {
     public static final int DEFAULT_MAX_MIB = 1_024;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ScanSpool.class);
 
     private static final Duration RESEND_TIMEOUT = Limits.MAX_DEADLINE;
 
@@ -115,7 +120,7 @@ public final class ScanSpool implements AutoCloseable {
     public CompletableFuture<Void> addScans(
             List<Scan> scans, CompletableFuture<Void> storeOutcome, long deadlineNanos) {
         CompletableFuture<Void> write;
-        if (scans.isEmpty()) {
+        if (scans.isEmpty() || dropsRefusedTimes(storeOutcome)) {
             write = CompletableFuture.allOf();
         } else if (unwrittenScanCount.get() >= MAX_UNWRITTEN_SCAN_COUNT) {
             write = CompletableFuture.failedFuture(new TimeoutException());
@@ -136,6 +141,20 @@ public final class ScanSpool implements AutoCloseable {
                             "cause=spool: the scans are not confirmed as stored, and the gateway cannot keep them: "
                                     + cause);
                 });
+    }
+
+    /** A scanner whose clock is ahead would fill the spool. Such scans, whose screen's others are stored, get only its first half. */
+    private boolean dropsRefusedTimes(CompletableFuture<Void> storeOutcome) {
+        if (usedBytes.get() >= maxBytes / 2
+                && storeOutcome.state() == Future.State.FAILED
+                && storeOutcome.exceptionNow() instanceof ShuntException refusal
+                && refusal.getCode() == ErrorCode.OUTSIDE_RETENTION) {
+            LOG.warn(
+                    "The spool is half full, so refused scans of an answered screen are dropped: {}",
+                    refusal.getMessage());
+            return true;
+        }
+        return false;
     }
 
     private void writeFile(List<Scan> scans, CompletableFuture<Void> storeOutcome) {

@@ -202,6 +202,21 @@ class ScanSpoolTest {
     }
 
     @Test
+    void leavesHalfOfItsSpaceToScansWhoseTimesAreAccepted() throws Exception {
+        try (ScanSpool spool = openSpool(10, "a")) {
+            for (int count = 0; count < 20; count++) {
+                addScreen(
+                        spool,
+                        "intake-0",
+                        CompletableFuture.failedFuture(new ShuntException(ErrorCode.OUTSIDE_RETENTION, "ahead")));
+            }
+            addScreen(spool, "intake-1", createFailedOutcome());
+
+            assertThat(spool.getScreenCount()).isEqualTo(6);
+        }
+    }
+
+    @Test
     void keepsADamagedFileButNeverSendsIt() throws Exception {
         try (ScanSpool spool = openSpool(10, "a")) {
             addScreen(spool, "intake-0", new CompletableFuture<>());
