@@ -6,8 +6,9 @@
 
 **Cause.** The leader alone computed `required_from`, the time from which a purge fails the job.
 
-**Fix.** Each coordinator computes that time again when the job first appears in its topology, and runs the job with the earlier of the two. Every coordinator sees a job at its start, so a successor has the value too. One that starts later has only the leader's.
+**Fix.** After the finalization, each step has the job's age, on its coordinator's monotonic clock. A replica subtracts that from its own wall clock, and uses the earlier of the two times. A replica that is behind also purges later, so it fails no job needlessly.
+Every coordinator sees a job at its start, so a successor knows the age too. One that starts later underestimates it, which leaves the leader's time.
 
-**Cost.** A coordinator whose clock is behind by more than the read grace can fail a job needlessly, with `OUTSIDE_RETENTION`. A leader that is behind always could.
+The first fix used the coordinator's wall clock instead. An independent tester (a model) showed that one coordinator that is 28 s behind then fails every job.
 
 **Test.** `RecallJobTest.failsIfScansExpireBeforeItHasReadThem`, with a lead of two hours.

@@ -87,8 +87,14 @@ final class ReadHandler {
             return false;
         }
         TimeRange range = toTimeRange(slice.getRange());
-        long fromNanos =
-                Math.max(range.getFromNanos(), Rows.toEpochNanos(ScanCodec.decodeTime(slice.getRequiredFrom())));
+        long requiredNanos = Rows.toEpochNanos(ScanCodec.decodeTime(slice.getRequiredFrom()));
+        if (slice.hasJobAgeMillis()) {
+            // The leader's clock may have been ahead. A replica whose own is behind also purges later.
+            requiredNanos = Math.min(
+                    requiredNanos,
+                    MILLISECONDS.toNanos(store.window.getPastExpiredBeforeMillis(slice.getJobAgeMillis())));
+        }
+        long fromNanos = Math.max(range.getFromNanos(), requiredNanos);
         return fromNanos < range.getToNanos()
                 && store.purgePolicy.checkRange(
                                 range.toBuilder().setFromNanos(fromNanos).build(), /* skipsExpiredRows= */ false)

@@ -251,6 +251,22 @@ class RecallJobTest {
     }
 
     @Test
+    void succeedsAlthoughTheCoordinatorsClocksPrecedeAPurge() {
+        callCatalog(CatalogRequest.newBuilder()
+                .setChangeSettings(ChangeSettings.newBuilder()
+                        .setAllowDataLoss(true)
+                        .addValues(
+                                SettingValue.newBuilder().setKey("retention_s").setValue("5"))));
+        runFor(Duration.ofSeconds(30));
+        FaultSettings slowClock =
+                FaultSettings.builder().clockOffsetMillis(-600_000).build();
+        workload.cluster().getNodes(Role.COORDINATOR).forEach(node -> cluster.applySettings(node, slowClock));
+
+        assertThat(awaitJob(startJob(), job -> job.state() != State.RUNNING).state())
+                .isEqualTo(State.SUCCEEDED);
+    }
+
+    @Test
     void failsIfOtherScorersAreActivated() {
         String recallId = startJob();
         awaitJob(recallId, job -> job.progress() > 0);

@@ -60,6 +60,11 @@ public final class RetentionWindow {
         return retentionMillis > 0;
     }
 
+    /** Returns the time before which scans had expired {@code ageMillis} ago, by this node's wall clock. */
+    public long getPastExpiredBeforeMillis(long ageMillis) {
+        return getExpiredBeforeMillis(loop.wallTimeMillis() - ageMillis);
+    }
+
     public long getRetentionMillis() {
         return retentionMillis;
     }

@@ -27,6 +27,7 @@ import io.shunt.protocol.wire.SweepQuery;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +92,11 @@ final class GroupSteps {
 
     /** Runs one of the callbacks in a later event, unless the step is cancelled. */
     void startStep(
-            ReplicaGroup group, int maxCandidateCount, Consumer<StepResult> onResult, Consumer<Failure> onFailure) {
+            ReplicaGroup group,
+            OptionalLong jobAgeMillis,
+            int maxCandidateCount,
+            Consumer<StepResult> onResult,
+            Consumer<Failure> onFailure) {
         var newCall = new Call();
         newCall.startNanos = loop.nanoTime();
         call = newCall;
@@ -104,7 +109,7 @@ final class GroupSteps {
         Request request = Request.newBuilder()
                 .setId(loop.random().nextLong(1, Long.MAX_VALUE))
                 .setTimeoutMicros(MICROSECONDS.convert(Limits.MAX_DEADLINE))
-                .setSweep(createQuery(group))
+                .setSweep(createQuery(group, jobAgeMillis))
                 .build();
         newCall.query = services.steps().apply(peer, request);
     }
@@ -117,7 +122,7 @@ final class GroupSteps {
         }
     }
 
-    private SweepQuery createQuery(ReplicaGroup group) {
+    private SweepQuery createQuery(ReplicaGroup group, OptionalLong jobAgeMillis) {
         RecallJobSpec spec = job.getSpec();
         RecallStep.Builder step = RecallStep.newBuilder()
                 .setSnapshot(job.getSnapshot())
@@ -125,6 +130,7 @@ final class GroupSteps {
                 .setMaxReadMillis(readMillis)
                 .setMaxCandidateCount(candidateCount)
                 .addAllSlices(unreadSlices);
+        jobAgeMillis.ifPresent(step::setJobAgeMillis);
         if (spec.hasSinceScorerDigest()) {
             step.setSinceScorerDigest(spec.getSinceScorerDigest());
         }

@@ -1,14 +1,17 @@
 package io.shunt.decisionlog.recall;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.RecallCheckpoint;
 import io.shunt.protocol.wire.RecallCheckpoint.GroupPosition;
@@ -50,6 +53,7 @@ final class JobRun {
     private final JobServices services;
     private final Supplier<Topology> topologySource;
     private final long jobId;
+    private final Start jobStart;
     private final long startNanos;
     /** The groups that have further steps, with the one that has waited longest first. */
     private final List<GroupSteps> groups = new ArrayList<>();
@@ -75,12 +79,21 @@ final class JobRun {
     /** Present while a checkpoint waits for the confirmation of its decision records. */
     private OptionalLong barrierStartNanos = OptionalLong.empty();
 
-    JobRun(NodeContext context, JobServices services, Supplier<Topology> topologySource, RecallJobRecord job) {
+    /** When the job appeared in this coordinator's topology, which is its start unless the process is younger. */
+    record Start(long timeNanos, long retentionMillis) {}
+
+    JobRun(
+            NodeContext context,
+            JobServices services,
+            Supplier<Topology> topologySource,
+            RecallJobRecord job,
+            Start jobStart) {
         this.context = context;
         this.loop = context.loop();
         this.services = services;
         this.topologySource = topologySource;
         this.jobId = job.getId();
+        this.jobStart = jobStart;
         this.startNanos = loop.nanoTime();
         this.saveDueNanos = startNanos + MIN_CHECKPOINT_INTERVAL_NANOS;
         this.checkpoint = job.getCheckpoint().toBuilder();
@@ -144,11 +157,21 @@ final class JobRun {
         }
         steps.startStep(
                 group,
+                findAgeMillis(),
                 Math.min(
                         MAX_STEP_CANDIDATE_COUNT,
                         MAX_CANDIDATE_COUNT / Math.min(groups.size(), MAX_RUNNING_STEP_COUNT)),
                 result -> finishStep(steps, result),
                 failure -> handleStepFailure(steps, failure));
+    }
+
+    /** A replica subtracts the present retention, so a decrease since the start counts as age. */
+    private OptionalLong findAgeMillis() {
+        ClusterState state = topologySource.get().getState();
+        return FeatureGate.V0_6.isOpen(state)
+                ? OptionalLong.of(NANOSECONDS.toMillis(loop.nanoTime() - jobStart.timeNanos())
+                        + Math.max(0, jobStart.retentionMillis() - state.getRetentionMillis()))
+                : OptionalLong.empty();
     }
 
     private void finishStep(GroupSteps steps, StepResult result) {

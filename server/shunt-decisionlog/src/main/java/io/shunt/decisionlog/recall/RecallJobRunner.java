@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.RecallRunners;
 import io.shunt.protocol.Topology;
-import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
@@ -17,8 +16,6 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.RecallJobChange;
 import io.shunt.protocol.wire.RecallJobHeartbeat;
 import io.shunt.protocol.wire.RecallJobRecord;
-import io.shunt.protocol.wire.Time;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -42,8 +39,7 @@ public final class RecallJobRunner implements Component {
     private static final long CLAIM_STAGGER_NANOS = MILLISECONDS.toNanos(500);
 
     private static final class WatchedJob {
-        /** See {@link RecallJobRunner#findRequiredStart}. */
-        final Time requiredFrom;
+        final JobRun.Start start;
 
         RecallJobRecord record;
         long heardNanos;
@@ -53,10 +49,10 @@ public final class RecallJobRunner implements Component {
         @Nullable
         JobRun run;
 
-        WatchedJob(RecallJobRecord record, Time requiredFrom, long nowNanos) {
-            this.requiredFrom = requiredFrom;
+        WatchedJob(RecallJobRecord record, JobRun.Start start) {
+            this.start = start;
             this.record = record;
-            this.heardNanos = nowNanos;
+            this.heardNanos = start.timeNanos();
         }
 
         void stopRun() {
@@ -111,25 +107,18 @@ public final class RecallJobRunner implements Component {
                 jobById.put(
                         record.getId(),
                         updateJob(
-                                job == null ? new WatchedJob(record, findRequiredStart(record), loop.nanoTime()) : job,
+                                job == null
+                                        ? new WatchedJob(
+                                                record,
+                                                new JobRun.Start(
+                                                        loop.nanoTime(),
+                                                        topology.getState().getRetentionMillis()))
+                                        : job,
                                 record));
             }
         }
         previousJobById.values().forEach(WatchedJob::stopRun);
         scheduleTick();
-    }
-
-    /**
-     * Returns the time from which a purge fails a job that has just appeared. The leader has computed it from its own clock, and one
-     * that is ahead would let scans expire unnoticed.
-     */
-    private Time findRequiredStart(RecallJobRecord job) {
-        ClusterState cluster = topology.getState();
-        Instant retainedFrom = Instant.ofEpochMilli(Topology.computeExpiredBeforeMillis(
-                cluster.getRetentionMillis(), cluster.getRetentionIncrease(), loop.wallTimeMillis()));
-        return !job.getSpec().hasFrom() && retainedFrom.isBefore(ScanCodec.decodeTime(job.getRequiredFrom()))
-                ? ScanCodec.encodeTime(retainedFrom)
-                : job.getRequiredFrom();
     }
 
     private WatchedJob updateJob(WatchedJob job, RecallJobRecord record) {
@@ -141,11 +130,7 @@ public final class RecallJobRunner implements Component {
         if (!record.getRunnerId().equals(context.nodeId())) {
             job.stopRun();
         } else if (job.run == null && !isDraining) {
-            job.run = new JobRun(
-                    context,
-                    services,
-                    () -> topology,
-                    record.toBuilder().setRequiredFrom(job.requiredFrom).build());
+            job.run = new JobRun(context, services, () -> topology, record, job.start);
             job.run.advance();
         }
         return job;

@@ -214,6 +214,9 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
             return;
         }
         slice.setRequiredFrom(query.getStep().getRequiredFrom());
+        if (query.getStep().hasJobAgeMillis()) {
+            slice.setJobAgeMillis(query.getStep().getJobAgeMillis());
+        }
         reader.addGroup(
                 replicas,
                 query.getStep().getSlicesList().stream()
