@@ -54,3 +54,8 @@ The load is continuous, so no machine finishes. Each query is a job, and "up to 
 - A part's tasks are placed as if its request had arrived at once, so they appear early by that transit, and `part` gets the difference.
 - The kernel's time includes system calls for files and timers, so it is an upper bound for sending. `roles` divides it by thread name.
 - A cause is a coincidence in time, at a resolution of a second for machines. It counts only where it is more frequent among the last tasks than among all.
+
+## Rehearsal
+
+Four hosts on loopback ran seven nodes of 7d375069, on a machine that others were using, so its latencies mean nothing. One load host was stopped for 0.6 s, and was reported as `lagging`.
+The load hosts' queries and misses added up to those of the classes. In a run on one host, the threads' time added up to 0.78 cores, and the processes' to 0.79.
