@@ -17,6 +17,7 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.VersionDelta;
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,21 @@ class ShadowRulesTest {
         assertThat(RuleIndex.build(BROAD_RULES, SCORERS).findDemand(SCAN, ScorerSet.of(0)))
                 .isEqualTo(ScorerDemand.NONE);
         assertThat(compileDelta(BROAD_RULES).isCandidate(SCAN)).isFalse();
+    }
+
+    /** Known issue: a score that the row lacks is masked with the lowest value. */
+    @Test
+    void lowestMinScoreIsFalseInARowWithoutThatScore() {
+        var rule = new Rule(
+                "lowest",
+                Action.BLOCK,
+                "",
+                Conditions.builder().minScore(Integer.MIN_VALUE).build());
+        Match match = RuleIndex.build(List.of(rule.withMode(RuleMode.SHADOW)), SCORERS)
+                .match(SCAN, ScorerDemand.NONE.maskScores(SCORES, ScorerSet.of(0)));
+
+        KnownIssue.expectFailure(
+                "lowest", () -> assertThat(match.shadowRuleIds()).isEmpty());
     }
 
     @Test
