@@ -518,9 +518,10 @@ class HttpServerTest {
     @Test
     void boundsTheResultsThatSlowReadersHold() throws Exception {
         RawConnection slowReader = start(new HttpLimits(1_000, 1_000, 100, 10, LONG_TIMEOUT, LONG_TIMEOUT));
-        slowReader.send(formatPost("/v1/sweep", SWEEP_BODY));
         // Far more than the socket buffers hold.
-        server.respond(createResult(400_000));
+        Response.Builder largeResult = createResult(400_000);
+        slowReader.send(formatPost("/v1/sweep", SWEEP_BODY));
+        server.respond(largeResult);
         assertThat(slowReader.readHead().status()).isEqualTo(200);
 
         RawConnection other = connect().send(formatPost("/v1/sweep", SWEEP_BODY));
@@ -591,10 +592,11 @@ class HttpServerTest {
     @Test
     void answersScreensBesideASlowSweepReaderAndNeverRefusesOneThatIsStored() throws Exception {
         RawConnection sweepReader = start(new HttpLimits(1_000, 1_000, 100, 10, LONG_TIMEOUT, LONG_TIMEOUT));
-        sweepReader.send(formatPost("/v1/sweep", SWEEP_BODY));
-        server.respond(createResult(400_000));
-        assertThat(sweepReader.readHead().status()).isEqualTo(200);
+        // A query that waits for a second is sent again, and the copy would take the next response.
         Response.Builder storedResult = createResult(400_000);
+        sweepReader.send(formatPost("/v1/sweep", SWEEP_BODY));
+        server.respond(storedResult);
+        assertThat(sweepReader.readHead().status()).isEqualTo(200);
         storedResult.getResultBuilder().setStored(true);
 
         RawConnection screenReader = connect().send(formatPost("/v1/screen", STORE_BODY));
