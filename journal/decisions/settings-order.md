@@ -11,4 +11,4 @@ One digest must give one score, and a 0.5.0 cluster must keep its digest and sco
 
 The earlier digest stays valid for a copy that is stored under it, and for packages of that copy. The cluster file never supplies it, because nothing shows that its order is the active one.
 
-Left open: under a digest of 0.2.0, workers compare their settings without the order. `shunt scorers activate`, which the docs ask for after that upgrade, ends that.
+Under a digest of 0.2.0, a worker on an empty disk also compares the order with another worker's copy. A worker of 0.5.0 does not send it, so its answer confirms nothing for a scorer with several settings.

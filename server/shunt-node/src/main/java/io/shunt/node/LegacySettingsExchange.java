@@ -45,7 +45,7 @@ final class LegacySettingsExchange {
         workers = newWorkers;
     }
 
-    /** Asks one worker after another until one answers, and runs {@code listener} if its settings are the configured ones. */
+    /** Asks one worker after another until one has the configured order of settings, and runs {@code listener} if its settings are the configured ones. */
     void requestSettings(Runnable listener) {
         cancelRequests();
         onConfirmed = listener;
@@ -73,7 +73,10 @@ final class LegacySettingsExchange {
             answerRequest(sender, message.getLegacySettingsRequest());
         } else if (message.hasLegacySettings()
                 && listener != null
-                && message.getLegacySettings().getLegacyDigest() == configuredVersion.legacyDigest()) {
+                && message.getLegacySettings().getLegacyDigest() == configuredVersion.legacyDigest()
+                && message.getLegacySettings()
+                        .getSettingKeysList()
+                        .equals(SettingsOrder.listKeys(configuredVersion.scorers()))) {
             cancelRequests();
             if (message.getLegacySettings().getExactDigest() == ScorerDigests.computeExactDigest(configuredVersion)) {
                 LOG.info(
@@ -92,6 +95,8 @@ final class LegacySettingsExchange {
                     CatalogMessage.newBuilder()
                             .setLegacySettings(LegacySettings.newBuilder()
                                     .setLegacyDigest(legacyDigest)
+                                    .addAllSettingKeys(SettingsOrder.listKeys(
+                                            held.version().scorers()))
                                     .setExactDigest(ScorerDigests.computeExactDigest(held.version()))));
         }
     }

@@ -29,6 +29,14 @@ final class SettingsOrder {
                 .getBytes(US_ASCII));
     }
 
+    /** Returns the keys, in their order, of the scorers that have several settings. */
+    static List<String> listKeys(List<ScorerConfig> scorers) {
+        return scorers.stream()
+                .filter(scorer -> scorer.settings().size() > 1)
+                .flatMap(scorer -> scorer.settings().keySet().stream())
+                .toList();
+    }
+
     static String getEntry(int scorerIndex) {
         return scorerIndex + "-order/" + FILE_NAME;
     }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,24 @@ class ScorerVersionsTest {
         List<?> scorers = startWorker(SPLIT_SETTINGS).findScorers(HexFormat.fromHexDigitsToLong(LEGACY_DIGEST));
 
         assertThat(scorers).as("scorers under the legacy digest").isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void emptyDiskScoresUnderTheLegacyDigestOnlyWithThePeersOrderOfSettings(boolean isReversed) throws IOException {
+        var settings = new TreeMap<>(SPLIT_SETTINGS);
+        new FileScorerArchive(directory.resolve("peer-scorers"))
+                .addLegacyVersion(ScorerDigests.describeVersion(createScorers(settings), directory));
+        scheduler = new VirtualScheduler(1);
+        var network = new SimulatedNetwork(scheduler);
+        startNode(network.addNode("rule-1"), "peer-scorers", createScorers(settings));
+
+        ScorerVersions versions = startNode(
+                network.addNode("rule-0"), "scorers", createScorers(isReversed ? settings.reversed() : settings));
+
+        assertThat(versions.findScorers(activeDigest) == null)
+                .as("lacks the active scorers")
+                .isEqualTo(isReversed);
     }
 
     @Test
