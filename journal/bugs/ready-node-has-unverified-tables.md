@@ -13,3 +13,5 @@ A second status, such as "ready but unverified", was rejected. Restarts, replace
 **Tests.** `TableTest.nodeIsReadyOnlyAfter…`, `nodeServesWhileItVerifies…` and `acceptedLossIncludesTheDamageOfTables`, and both scripts.
 
 **Cost.** Each start reads every table once, so each batch of a rolling restart takes that much longer. `cluster up` returns once the nodes serve, and names those that are still verifying.
+
+One run of `shunt bench history --scans 10000000`, on four cores of a loaded machine: a killed replica served again after 4.2 s, with 55 tables still to verify, and none of 2,602 screens missed. The verification itself was not timed, and a week of scans was not run.

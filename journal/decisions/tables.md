@@ -12,7 +12,7 @@
 The file's name has its ids, so the state files did not change. Wherever a disk has a table and all its segments, a start deletes the table.
 A cursor into a replaced segment continues at the table's start, which repeats rows, as an evicted cache already did.
 
-A start trusts a table's summary, so it no longer finds damage to old rows. A read or the scrubber does, and the scrubber takes five hours for 589 tables. A table that has been damaged is loaded from its rows from then on.
+A start trusts a table's summary, so it no longer finds damage to old rows. A read or the scrubber does, and the scrubber takes five hours for 589 tables. That broke P8, and from 0.6.0 [a start verifies them in the background](../bugs/ready-node-has-unverified-tables.md). A table that has been damaged is loaded from its rows from then on.
 
 ## Compression
 
