@@ -9,3 +9,5 @@
 **Test.** `ReaderTest.pageIsBoundedWhateverTheNumberOfGroups`, `statisticsRunInTurnAndThoseThatCannotStartAreRefused` and `DecisionRoutesTest.slowReaderOfTheFeedReservesTheSizeOfItsPage`.
 
 **Cost.** Concurrent reads of statistics wait for each other.
+
+**Left.** The first second of the first large read after a cluster's start still made 1 to 3% of that case's screens miss, on 4 cores ([measurements](../decisions/readers-of-records.md#measurements)).
