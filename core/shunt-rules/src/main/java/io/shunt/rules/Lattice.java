@@ -139,7 +139,7 @@ final class Lattice {
             case UNSPACED -> hasRest(start, phrases, markerStart + 2, end, /* mayRestart= */ false);
             case SPLIT, WIDELY_SPLIT -> hasRest(start, phrases, markerStart + 1, end, /* mayRestart= */ true);
             case TRUNCATED -> hasTruncated(phrases, markerStart + 1, end);
-            case EDITED, EDITED_PERSON ->
+            case EDITED, EDITED_SHORT_WORD ->
                 !NameScope.isCopy(phrases, markerStart)
                         && hasEdited(phrases.subSequence(markerStart + 2, end).toString(), scope.getMinEditedLength());
         };

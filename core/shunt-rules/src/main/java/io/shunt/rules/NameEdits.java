@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 /** Compares a field with a misspelled name, as "Fuzzy names" in docs/matching-specification.md defines. */
 final class NameEdits {
     static final int MIN_WORD_LENGTH = 5;
-    static final int MIN_PERSONAL_WORD_LENGTH = 3;
+    static final int MIN_SHORT_WORD_LENGTH = 3;
 
     /** The most middle names that a field may add. */
     static final int MAX_INNER_TOKEN_COUNT = 2;

@@ -17,8 +17,8 @@ enum NameScope {
     EDITED("$"),
     /** The phrase has two tokens, and the field has one more between them. */
     SPLIT("&"),
-    /** Like {@link #EDITED}, for a person's name, in which a shorter token may have the edit. */
-    EDITED_PERSON("("),
+    /** Like {@link #EDITED}, for a person's name or a long one, in which a shorter token may have the edit. */
+    EDITED_SHORT_WORD("("),
     /** Like {@link #SPLIT}, with one or two tokens between them. */
     WIDELY_SPLIT("*"),
     /** The phrase has no gap, and is the letters of some consecutive tokens. One more gap character selects its key. */
@@ -53,7 +53,7 @@ enum NameScope {
             case '#' -> TRUNCATED;
             case '$' -> EDITED;
             case '&' -> SPLIT;
-            case '(' -> EDITED_PERSON;
+            case '(' -> EDITED_SHORT_WORD;
             case '*' -> WIDELY_SPLIT;
             case '%' -> UNSPACED;
             default -> TOKENS;
@@ -75,7 +75,7 @@ enum NameScope {
     int getMinEditedLength() {
         return switch (this) {
             case EDITED -> NameEdits.MIN_WORD_LENGTH;
-            case EDITED_PERSON -> NameEdits.MIN_PERSONAL_WORD_LENGTH;
+            case EDITED_SHORT_WORD -> NameEdits.MIN_SHORT_WORD_LENGTH;
             default -> Integer.MAX_VALUE;
         };
     }
@@ -108,7 +108,7 @@ enum NameScope {
                                         && field.getAddressees().stream()
                                                 .anyMatch(name -> isWholeName(
                                                         name, LegalForms.WITH_SHORT_WORDS, phrases, start, end))));
-            case EDITED, EDITED_PERSON, SPLIT, WIDELY_SPLIT, UNSPACED -> {
+            case EDITED, EDITED_SHORT_WORD, SPLIT, WIDELY_SPLIT, UNSPACED -> {
                 NormalizedText inversion = field.findInversion();
                 yield isFuzzyMatch(field, phrases, start, end)
                         || (inversion != null && isFuzzyMatch(inversion, phrases, start, end));

@@ -129,9 +129,8 @@ final class PersonalNames {
 
     private static void addEdits(String phrase, Consumer<String> action) {
         if (NormalizedText.countLetters(phrase, 0, phrase.length()) >= MIN_EDITED_LETTER_COUNT
-                && NameEdits.hasEditableWord(
-                        phrase, NameEdits.MIN_PERSONAL_WORD_LENGTH, NameEdits.MIN_WORD_LENGTH - 1)) {
-            FuzzySearch.forEachEditedPhrase(NameScope.EDITED_PERSON, phrase, action);
+                && NameEdits.hasEditableWord(phrase, NameEdits.MIN_SHORT_WORD_LENGTH, NameEdits.MIN_WORD_LENGTH - 1)) {
+            FuzzySearch.forEachEditedPhrase(NameScope.EDITED_SHORT_WORD, phrase, action);
         }
     }
 

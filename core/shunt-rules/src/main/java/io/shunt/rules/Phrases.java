@@ -22,6 +22,9 @@ final class Phrases {
     /** A shorter name and its legal form, without a space, are often another word: "Tere SA" is not "Teresa". */
     private static final int MIN_JOINED_CORE_LENGTH = 5;
 
+    /** From this many letters, the other words of a name outweigh an edit in a short one. */
+    private static final int MIN_SHORT_EDIT_LETTER_COUNT = 12;
+
     /** The current item's phrases after the first {@link #MAX_COMPARED_PHRASE_COUNT}. */
     private final Set<String> furtherPhrases = new HashSet<>();
 
@@ -105,15 +108,34 @@ final class Phrases {
     /** A legal form is not edited, because the name matches without it. It would also give many names the same key. */
     private void addVariant(String phrase, boolean isWithinCore) {
         addVariant(phrase);
-        if (!isWithinCore || !isFuzzy) {
+        if (!isWithinCore) {
             return;
         }
-        if (NameEdits.hasEditableWord(phrase, NameEdits.MIN_WORD_LENGTH, Integer.MAX_VALUE)) {
-            FuzzySearch.forEachEditedPhrase(NameScope.EDITED, phrase, this::addPhrase);
+        boolean isVersion6 = version.isAtLeast(MatchingVersion.V6);
+        if (isVersion6) {
+            addSwappedTokens(phrase);
         }
-        if (version.isAtLeast(MatchingVersion.V6)
-                && NormalizedText.countLetters(phrase, 0, phrase.length()) >= NameEdits.MIN_WORD_LENGTH) {
+        if (!isFuzzy) {
+            return;
+        }
+        int letterCount = NormalizedText.countLetters(phrase, 0, phrase.length());
+        NameScope editScope = isVersion6 && letterCount >= MIN_SHORT_EDIT_LETTER_COUNT
+                ? NameScope.EDITED_SHORT_WORD
+                : NameScope.EDITED;
+        if (NameEdits.hasEditableWord(phrase, editScope.getMinEditedLength(), Integer.MAX_VALUE)) {
+            FuzzySearch.forEachEditedPhrase(editScope, phrase, this::addPhrase);
+        }
+        if (isVersion6 && letterCount >= NameEdits.MIN_WORD_LENGTH) {
             addPhrase(FuzzySearch.markUnspacedPhrase(phrase));
+        }
+    }
+
+    /** A label often has a name of two words in the other order, without a comma. */
+    private void addSwappedTokens(String phrase) {
+        int gap = NameEdits.findWordEnd(phrase, 0);
+        if (Math.min(gap, phrase.length() - gap - 1) >= NameEdits.MIN_SHORT_WORD_LENGTH
+                && NameEdits.findWordEnd(phrase, gap + 1) == phrase.length()) {
+            addVariant(phrase.substring(gap + 1) + NormalizedText.HARD_GAP + phrase.substring(0, gap));
         }
     }
 

@@ -204,7 +204,7 @@ final class WordVariants {
         for (Word word : words.reversed()) {
             String variant = selectVariant.apply(word.variants());
             // Another letter case would be a further spelling with the same phrases.
-            if (!variant.equals(word.text())) {
+            if (!variant.equals(name.substring(word.start(), word.end()).toLowerCase(Locale.ROOT))) {
                 spelling.replace(word.start(), word.end(), variant);
             }
         }

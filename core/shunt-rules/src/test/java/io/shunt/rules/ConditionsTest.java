@@ -49,7 +49,7 @@ class ConditionsTest {
             ANGLO-CARIBBEAN CO., LTD.  | Anglo Caribbean            | true
             AERO-CARIBBEAN             | AEROCARIBBEAN              | true
             AEROCARIBBEAN              | Aero-Caribbean             | true
-            AERO-CARIBBEAN             | Caribbean Aero             | false
+            AERO-CARIBBEAN             | Caribbean Aero             | true
             Muster GmbH & Co. KG       | MUSTER                     | true
             Norte, S.A. de C.V.        | Norte                      | true
             Polar sp. z o.o.           | POLAR                      | true
@@ -89,7 +89,7 @@ class ConditionsTest {
             DE LA RUE, Ana Sol, Jr.    | Ms Ana Sol de la Rue       | true
             Osvin Tarvelli             | TARVELLI, Osvin            | true
             Ana Sol de la Rue          | c/o DE LA RUE，Ana Sol, 1   | true
-            Osvin Tarvelli             | Tarvelli Osvin             | false
+            Osvin Tarvelli             | Tarvelli Osvin             | true
             Osvin Tarvelli             | Tarvelli Ltd, Osvin        | false
             SA PEREIRA, Maria          | Maria Sa Pereira           | true
             Se Hun Kim                 | KIM, Se Hun                | true

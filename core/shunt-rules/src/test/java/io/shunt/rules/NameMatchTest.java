@@ -48,7 +48,8 @@ class NameMatchTest {
             Bank Velma Nord | Bank Ve1ma Nord | FUZZY
             Bank Velma Nord | Bank Velmas Nord | FUZZY
             Bank Velma Nord | Bank Vlmea Nord |
-            Bank Velma Nord | Banc Velma Nord |
+            Bank Velma Nord | Banc Velma Nord | FUZZY
+            Bank Velma | Banc Velma |
             Bank Velma Nord | Bank Nord |
             Bank Velma Nord | Bank Velma |
             Quorvane Metals Ltd | Qorvane Metals GmbH | FUZZY

@@ -14,7 +14,9 @@ final class NaiveFuzzyNames {
     /** Returns what {@code match: fuzzy} adds for a reading of an item. */
     static Stream<PartyPattern> listPatterns(Text reading, int version) {
         List<PartyPattern> patterns = new ArrayList<>();
-        PartyName.expandCoreVariants(reading).forEach(variant -> patterns.add(new PartyPattern(variant, Scope.EDITED)));
+        PartyName.expandCoreVariants(reading)
+                .forEach(variant -> patterns.add(new PartyPattern(
+                        variant, version >= 6 && variant.getLength() >= 12 ? Scope.EDITED_SHORT_WORD : Scope.EDITED)));
         PartyName.expandCoreVariants(reading)
                 .filter(variant -> version >= 6 && variant.getLength() >= 5)
                 .forEach(variant -> patterns.add(new PartyPattern(variant, Scope.UNSPACED)));
@@ -177,7 +179,7 @@ final class NaiveFuzzyNames {
             patterns.add(join(Scope.WHOLE_NAME, initials.subList(0, count), family));
             patterns.add(join(Scope.WHOLE_NAME, family, initials.subList(0, count)));
         }
-        PartyPattern edited = join(Scope.EDITED_PERSON, words, List.of());
+        PartyPattern edited = join(Scope.EDITED_SHORT_WORD, words, List.of());
         if (edited.name().getLength() >= 9
                 && edited.name().listTokens().stream()
                         .anyMatch(token -> token.matches("[^\\x{10000}-\\x{10FFFF}]{3,4}"))) {

@@ -98,7 +98,7 @@ final class NaiveLattice {
             case TOKENS, WHOLE_NAME -> contains(name, hasComma);
             case UNSPACED -> contains(party.name().characters(), /* isUnordered= */ false);
             case SPLIT, WIDELY_SPLIT -> contains(name, /* isUnordered= */ true);
-            case EDITED, EDITED_PERSON ->
+            case EDITED, EDITED_SHORT_WORD ->
                 listEdits(name, party.getMinEditedLength()).stream().anyMatch(edit -> contains(edit, hasComma));
             case TRUNCATED ->
                 mayBeCut

@@ -66,7 +66,16 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     static Stream<Text> expandVariants(Text reading, int version) {
-        return locateAllForms(reading).flatMap(name -> name.listVariants(version).stream());
+        Stream<Text> swappedCores = expandCoreVariants(reading)
+                .filter(core -> version >= 6
+                        && core.countTokens() == 2
+                        && core.listTokens().stream().allMatch(token -> token.length() >= 3))
+                .map(core -> {
+                    int cut = core.boundaries().nextSetBit(1);
+                    return core.slice(cut, core.getLength()).joinWithComma(core.slice(0, cut));
+                });
+        return Stream.concat(
+                locateAllForms(reading).flatMap(name -> name.listVariants(version).stream()), swappedCores);
     }
 
     /** Returns the variants that lie within a core. */

@@ -11,14 +11,14 @@ record PartyPattern(Text name, Scope scope) {
         WHOLE_NAME,
         TRUNCATED,
         EDITED,
-        EDITED_PERSON,
+        EDITED_SHORT_WORD,
         SPLIT,
         WIDELY_SPLIT,
         UNSPACED
     }
 
     int getMinEditedLength() {
-        return scope == Scope.EDITED_PERSON ? 3 : 5;
+        return scope == Scope.EDITED_SHORT_WORD ? 3 : 5;
     }
 
     boolean matches(ParsedParty field) {
@@ -34,7 +34,7 @@ record PartyPattern(Text name, Scope scope) {
                         .filter(text -> text.contains(name) || text.containsInverted(name))
                         .flatMap(text -> field.version() >= 6 ? NaiveAddressing.listAddressees(text) : Stream.of(text))
                         .anyMatch(text -> PartyName.isWholeName(text, name, field.version()));
-            case EDITED, EDITED_PERSON ->
+            case EDITED, EDITED_SHORT_WORD ->
                 field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasEdited(text, name, getMinEditedLength()));
             case SPLIT -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasSplit(text, name, 1));
             case WIDELY_SPLIT ->

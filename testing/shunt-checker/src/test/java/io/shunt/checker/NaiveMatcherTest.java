@@ -33,7 +33,7 @@ class NaiveMatcherTest {
             DOV                    | Dover Ltd          | false
             AERO-CARIBBEAN         | Aero Caribbean     | true
             AERO-CARIBBEAN         | AEROCARIBBEAN      | true
-            AERO-CARIBBEAN         | Caribbean Aero     | false
+            AERO-CARIBBEAN         | Caribbean Aero     | true
             Großmann Søn           | GROSSMANN SON      | true
             Großmann Søn           | GrossmannSon       | false
             Müller                 | Muller             | true
