@@ -44,9 +44,19 @@ record Alternatives(List<List<String>> positions) {
         return length <= MAX_COMBINED_LENGTH && countWidePositions() <= MAX_WIDE_POSITION_COUNT;
     }
 
-    /** Returns whether listing the combinations takes less time than searching a lattice. */
-    boolean isCheap() {
-        return isEnumerable() && countWidePositions() < MAX_WIDE_POSITION_COUNT;
+    /**
+     * Returns false also for a pattern with many combinations whose lattice can first rule most phrases out. With a comma it cannot,
+     * because such a reading is also stripped and inverted.
+     */
+    boolean isListedAtOnce() {
+        return isEnumerable() && (countWidePositions() < MAX_WIDE_POSITION_COUNT || hasComma());
+    }
+
+    private boolean hasComma() {
+        return positions.stream()
+                .map(choices -> CharacterFolding.fold(choices.getFirst().codePointAt(0)))
+                .anyMatch(folded ->
+                        folded.plain().contains(",") || folded.visual().contains(","));
     }
 
     private long countWidePositions() {

@@ -55,13 +55,9 @@ final class FieldText {
         @Nullable
         Lattice lattice;
 
-        /** Present if the lattice only rules phrases out, because it stands for guesses that are listed on demand. */
+        /** Present if {@link #lattice} also stands for guesses that are listed on demand, and so only selects candidates. */
         @Nullable
-        String unlistedText;
-
-        /** The forms of {@link #unlistedText} with all its guesses. */
-        @Nullable
-        Cache listedForms;
+        DeferredGuesses deferred;
 
         Cache(NormalizedText[] readings, NormalizedText[] cutReadings, int textLength) {
             this.textLength = textLength;
@@ -69,6 +65,22 @@ final class FieldText {
                     ? readings
                     : Stream.of(readings, cutReadings).flatMap(Stream::of).toArray(NormalizedText[]::new);
             cutReadingsStart = readings.length;
+        }
+    }
+
+    /** A search of about 900 guesses takes a millisecond, so only a phrase that passes their own lattice gets one. */
+    private static final class DeferredGuesses {
+        final String text;
+        final Lattice filter;
+        final @Nullable Lattice largePatterns;
+
+        @Nullable
+        Cache listedForms;
+
+        DeferredGuesses(String text, Lattice filter, @Nullable Lattice largePatterns) {
+            this.text = text;
+            this.filter = filter;
+            this.largePatterns = largePatterns;
         }
     }
 
@@ -102,18 +114,20 @@ final class FieldText {
     /** Returns whether the phrase in a range of {@code phrases} matches the guesses of {@link #findLattice}. */
     boolean matchesLattice(CharSequence phrases, int start, int end) {
         Cache forms = requireNonNull(cache);
-        if (!requireNonNull(forms.lattice).matches(phrases, start, end)) {
-            return false;
+        DeferredGuesses deferred = forms.deferred;
+        if (deferred == null) {
+            return requireNonNull(forms.lattice).matches(phrases, start, end);
         }
-        if (forms.unlistedText == null) {
+        if (deferred.largePatterns != null && deferred.largePatterns.matches(phrases, start, end)) {
             return true;
         }
-        if (forms.listedForms == null) {
-            forms.listedForms = readText(forms.unlistedText, Alternatives::isEnumerable);
+        if (!deferred.filter.matches(phrases, start, end)) {
+            return false;
         }
-        Lattice rest = forms.listedForms.lattice;
-        return searchReadings(forms.listedForms, phrases, start, end)
-                || (rest != null && rest.matches(phrases, start, end));
+        if (deferred.listedForms == null) {
+            deferred.listedForms = readText(deferred.text, Alternatives::isEnumerable);
+        }
+        return searchReadings(deferred.listedForms, phrases, start, end);
     }
 
     /** Returns the form in which {@code except_party} compares the field. */
@@ -139,7 +153,7 @@ final class FieldText {
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            cache = readText(scan.getText(fieldNumber), Alternatives::isCheap);
+            cache = readText(scan.getText(fieldNumber), Alternatives::isListedAtOnce);
         }
         return cache;
     }
@@ -147,8 +161,11 @@ final class FieldText {
     /** The patterns that are not {@code isListed} form the lattice. */
     private Cache readText(String text, Predicate<Alternatives> isListed) {
         List<String> sources = listSources(text);
-        if (sources.size() == 1 && Decodings.isPlainAscii(text)) {
-            return new Cache(addStrippedReadings(NormalizedText.createReadings(text)), NO_READINGS, text.length());
+        if (Decodings.isPlainAscii(text)) {
+            NormalizedText[] readings = sources.size() == 1
+                    ? addStrippedReadings(NormalizedText.createReadings(text))
+                    : readDecodings(sources);
+            return new Cache(readings, NO_READINGS, text.length());
         }
         boolean mayBeCut = kind == Terms.PARTY
                 && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
@@ -164,9 +181,19 @@ final class FieldText {
                 || !cutGuesses.latticePatterns().isEmpty()) {
             List<Alternatives> patterns = new ArrayList<>(guesses.latticePatterns());
             patterns.addAll(cutGuesses.latticePatterns());
-            boolean isFilter = patterns.stream().anyMatch(Alternatives::isEnumerable);
-            forms.lattice = new Lattice(patterns, kind, mayBeCut || isFilter, isFilter, steps);
-            forms.unlistedText = isFilter ? text : null;
+            List<Alternatives> smallPatterns =
+                    patterns.stream().filter(Alternatives::isEnumerable).toList();
+            boolean isFilter = !smallPatterns.isEmpty();
+            forms.lattice = new Lattice(patterns, kind, mayBeCut || isFilter, steps);
+            if (isFilter) {
+                patterns.removeIf(Alternatives::isEnumerable);
+                forms.deferred = patterns.isEmpty()
+                        ? new DeferredGuesses(text, forms.lattice, null)
+                        : new DeferredGuesses(
+                                text,
+                                new Lattice(smallPatterns, kind, /* mayBeCut= */ true, steps),
+                                new Lattice(patterns, kind, mayBeCut, steps));
+            }
         }
         return forms;
     }

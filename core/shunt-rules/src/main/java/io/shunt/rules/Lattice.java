@@ -73,9 +73,6 @@ final class Lattice {
     private final StepCounter steps;
     private final boolean isUnordered;
 
-    /** A reading with a comma is also stripped and inverted, which can join any two tokens, or end after any. */
-    private final boolean restartsAnywhere;
-
     private final Map<State, State> statesByNodes = new HashMap<>();
 
     /** The nodes at which a token can start. */
@@ -90,13 +87,13 @@ final class Lattice {
     /**
      * @param kind that of the phrases
      * @param mayBeCut whether the patterns can match a {@link NameScope#TRUNCATED} phrase
-     * @param isFilter whether every phrase must match that matches a reading of a combination
+     *
      */
-    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut, boolean isFilter, StepCounter steps) {
+    Lattice(List<Alternatives> patterns, int kind, boolean mayBeCut, StepCounter steps) {
         this.steps = steps;
         graph = new LatticeGraph(patterns, mayBeCut, steps);
         isUnordered = kind == Terms.PARTY && graph.hasComma();
-        restartsAnywhere = isFilter && isUnordered;
+
         start = new State(graph.followEdges(graph.listAllNodes(), GAP));
         Arrays.fill(slotByLabel, -1);
         for (int index = 0; index < COMMON_LABELS.length(); index++) {
@@ -159,9 +156,7 @@ final class Lattice {
         for (int index = phraseStart, letterCount = 0; index < end && !state.isDead(); index++) {
             state = consumeCharacter(state, phrases.charAt(index), /* mayRestart= */ false);
             letterCount += NormalizedText.isGap(phrases.charAt(index)) ? 0 : 1;
-            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT
-                    && !state.isDead()
-                    && (restartsAnywhere || graph.hasCutNode(state.nodes))) {
+            if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT && graph.hasCutNode(state.nodes)) {
                 return true;
             }
         }
@@ -238,10 +233,8 @@ final class Lattice {
         if (state.isDead()) {
             return state;
         }
-        long[] nodes = label == RESTART ? state.nodes : graph.followEdges(state.nodes, label);
-        if (label == RESTART || (restartsAnywhere && graph.followEdges(nodes, GAP).length > 0)) {
-            nodes = graph.uniteNodes(nodes, start.nodes);
-        }
+        long[] nodes =
+                label == RESTART ? graph.uniteNodes(state.nodes, start.nodes) : graph.followEdges(state.nodes, label);
         int stateBytes = STATE_OVERHEAD_BYTES + Long.BYTES * nodes.length;
         unreportedStepCount += STEPS_PER_STATE + (state.nodes.length + nodes.length) / 2;
         return statesByNodes.computeIfAbsent(new State(nodes), newState -> {

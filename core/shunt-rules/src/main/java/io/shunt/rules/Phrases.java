@@ -195,7 +195,7 @@ final class Phrases {
         }
     }
 
-    /** Adds each start of {@code name} that fills a label, but has too few letters for {@link NameScope#TRUNCATED}. */
+    /** Adds each start of {@code name} that fills a label, also after a title, but has too few letters for {@link NameScope#TRUNCATED}. */
     private void addSparseCuts(String name) {
         int letterCount = 0;
         for (int length = 1; length < name.length(); length++) {
@@ -203,7 +203,7 @@ final class Phrases {
             if (letterCount >= NameScope.MIN_TRUNCATED_LETTER_COUNT) {
                 return;
             }
-            if (length >= NameScope.MIN_TRUNCATED_FIELD_LENGTH && letterCount > 0 && !isTooLarge()) {
+            if (length >= NameScope.getMinTruncatedFieldLength(version) && letterCount > 0 && !isTooLarge()) {
                 Stream.of(NormalizedText.createReadings(name.substring(0, length)))
                         .filter(reading -> reading.length() > 0)
                         .forEach(reading -> addPhrase(NameScope.WHOLE_NAME.markPhrase(reading.toString())));

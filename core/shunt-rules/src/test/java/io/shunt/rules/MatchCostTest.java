@@ -69,6 +69,21 @@ class MatchCostTest {
         assertThat(countSteps(field.substring(0, length)).getSum()).isLessThan(maxStepCount);
     }
 
+    /** Some of these have both a lattice and a pattern with two wide positions. */
+    @Test
+    void boundsTheStepsOfShortFieldsWithLostLetters() {
+        var random = new Random(5);
+        var names = new RandomNames(5);
+        for (int count = 0; count < 80; count++) {
+            String field = random.ints(6, 1, 11)
+                    .mapToObj(length -> "?".repeat(length) + names.pickText(" | |, |a "))
+                    .collect(Collectors.joining())
+                    .replace('?', '\uFFFD');
+
+            assertThat(countSteps(field).getSum()).as(field).isLessThan(10_000_000);
+        }
+    }
+
     /** Climbs from random mixtures of pieces towards the one with the most steps. */
     @Test
     void boundsTheStepsOfTheWorstFieldThatASearchFinds() {

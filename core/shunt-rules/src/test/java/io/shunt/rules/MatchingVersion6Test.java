@@ -56,6 +56,7 @@ class MatchingVersion6Test {
             tokens | Minerals Marketing Corporation of Velma | MINERALS MARKETING CORP. OF VELMA
             tokens | Osk Co. for Metals | Osk Company for Metals
             whole_name | GRANVELMA, S. DE P.R. DE R.L. DE C.V. | GRANVELMA, S. DE P.R. DE R.L. DE C.
+            whole_name | OSKAN, S.P.R. DE R.L. DE C.V. | The OSKAN, S.P.R. DE R.L. DE C
             tokens | AL-OSKA WA AL-VELMA WA AL-NORD | AL-OSKA WA AL-VELMA WA AL-NOR
             tokens | A. B. C. D. E. F. G. H. I. Velmatek | A. B. C. D. E. F. G. H. I. Velm
             tokens | Quorvane Precision Machinery | Quorvane Precision Ma

@@ -108,7 +108,7 @@ final class ItemSpellings {
     }
 
     private static Stream<Text> listSparseCuts(String name) {
-        return IntStream.range(PartyPattern.MIN_TRUNCATED_FIELD_LENGTH, name.length())
+        return IntStream.range(20, name.length())
                 .mapToObj(length -> name.substring(0, length))
                 .filter(start -> start.chars().anyMatch(Character::isLetterOrDigit)
                         && start.chars().filter(Character::isLetterOrDigit).count() < PartyName.MIN_TRUNCATED_LENGTH)
