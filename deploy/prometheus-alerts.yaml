@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is {{ $value }} rule versions behind."
 
+      - alert: ShuntMatcherUpgradeRefused
+        expr: max(shunt_catalog_matcher_upgrade_refused) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The rules keep an earlier matcher, because they would not fit into a worker under the newest. See Matching versions in matching.md.
+
       - alert: ShuntCatalogHistoryLong
         expr: max(shunt_catalog_versions) > 100000
         labels: {severity: ticket}
