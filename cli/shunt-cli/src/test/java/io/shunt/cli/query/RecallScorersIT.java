@@ -10,7 +10,6 @@ import io.shunt.api.RecallJobRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
-import io.shunt.api.ScorerVersionStatus;
 import io.shunt.cli.TestCluster;
 import io.shunt.client.RecallJobs;
 import io.shunt.node.config.ClusterSpec;
@@ -19,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -126,13 +127,10 @@ class RecallScorersIT {
                 directory.resolve("scorers.yaml"),
                 "scorers: [{name: risk, class_name: Model, class_path: [classes], evaluation: %s, settings: {index: '%d'}}]"
                         .formatted(evaluation, index));
-        assertThat(CLUSTER.run("scorers", "publish", file.toString()).output()).contains("is published");
-        List<ScorerVersionStatus> versions = CLUSTER.getClient()
-                .getAdmin()
-                .getScorers()
-                .listVersions(TestCluster.TIMEOUT)
-                .join();
-        String digest = versions.getLast().digest();
+        Matcher published = Pattern.compile("([0-9a-f]{16}) is published")
+                .matcher(CLUSTER.run("scorers", "publish", file.toString()).output());
+        assertThat(published.find()).isTrue();
+        String digest = published.group(1);
         assertThat(CLUSTER.run("scorers", "activate", digest).output()).contains("is active");
         return digest;
     }

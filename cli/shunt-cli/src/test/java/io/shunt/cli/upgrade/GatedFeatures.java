@@ -20,7 +20,7 @@ final class GatedFeatures {
     GatedFeatures(Path clusterRoot) throws IOException {
         this.clusterRoot = clusterRoot;
         Path ruleFile = Files.writeString(clusterRoot.resolve("gated.csv"), "id,action,un_number\nfuel,block,NA1993\n");
-        features = List.of(new Feature("rules import " + ruleFile + " --source=gated", "version"));
+        features = List.of(new Feature("rules import " + ruleFile + " --source=gated", "1 added"));
     }
 
     void assertRefused(String expectedError) {
