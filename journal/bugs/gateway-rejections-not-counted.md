@@ -7,6 +7,7 @@
 **Cause.** A gateway recorded no outcomes. The alert took the newest version's number for the count, but a recovery continues above the time in milliseconds.
 
 **Fix.** `shunt_gateway_queries_total` with `ShuntGatewayScreensRejected`, and `shunt_catalog_versions`.
+The first attempt only counted: a gateway's `/metrics` passed on a coordinator's, so the tester's script still failed. It now adds its own, also when no coordinator answers.
 
 **Test.** `GatewayOutcomesTest`, the alerts' test file, and an assertion in `PinTest`.
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Scan;
 import io.shunt.client.ShuntClient;
 import io.shunt.protocol.metrics.OutcomeRecorder;
+import io.shunt.protocol.wire.MetricValues;
 import io.shunt.protocol.wire.TokenRole;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,11 @@ public interface Backend {
     Executor getExecutor();
 
     OutcomeRecorder getOutcomeRecorder();
+
+    /** Returns the metrics of a server that is no node of the cluster. */
+    default Optional<MetricValues> findOwnMetrics() {
+        return Optional.empty();
+    }
 
     /**
      * Completes when a result with {@code stored=false} may be sent. If it fails, the caller gets that error instead.

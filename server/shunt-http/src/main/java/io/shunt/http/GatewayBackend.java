@@ -8,6 +8,7 @@ import io.shunt.http.spool.ScanSpool;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.metrics.OutcomeRecorder;
 import io.shunt.protocol.wire.AdminRequest;
+import io.shunt.protocol.wire.MetricValues;
 import io.shunt.protocol.wire.ReadinessRequest;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -64,6 +65,11 @@ public final class GatewayBackend implements Backend {
     @Override
     public OutcomeRecorder getOutcomeRecorder() {
         return new GatewayOutcomes(client.getMetrics());
+    }
+
+    @Override
+    public Optional<MetricValues> findOwnMetrics() {
+        return Optional.of(new GatewayOutcomes(client.getMetrics()).takeSnapshot());
     }
 
     @Override

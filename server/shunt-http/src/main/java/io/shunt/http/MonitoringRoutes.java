@@ -7,6 +7,8 @@ import io.shunt.api.ShuntException;
 import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
+import io.shunt.protocol.wire.FleetMetrics;
+import io.shunt.protocol.wire.MetricValues;
 import io.shunt.protocol.wire.MetricsRequest;
 import io.shunt.protocol.wire.StatusRequest;
 import io.shunt.protocol.wire.TracesRequest;
@@ -33,8 +35,8 @@ final class MonitoringRoutes {
     static List<Route> createRoutes(Backend backend) {
         return List.of(
                 Route.createPublicGet(READINESS_PATH, _ -> createReadinessReply(backend.checkReadiness())),
-                Route.createGet("/metrics", exchange -> getMetrics(exchange, /* allNodes= */ false)),
-                Route.createGet("/metrics/cluster", exchange -> getMetrics(exchange, /* allNodes= */ true)),
+                Route.createGet("/metrics", exchange -> getLocalMetrics(exchange, backend)),
+                Route.createGet("/metrics/cluster", exchange -> getMetrics(exchange, /* allNodes= */ true, List.of())),
                 Route.createGet("/v1/status", MonitoringRoutes::getStatus),
                 Route.createGet("/v1/traces", MonitoringRoutes::getTraces, "query_id"));
     }
@@ -47,18 +49,31 @@ final class MonitoringRoutes {
                         .orElseGet(() -> Reply.ofObject(json -> json.writeBooleanProperty("ready", true))));
     }
 
-    private static CompletableFuture<Reply> getMetrics(Exchange exchange, boolean allNodes) {
+    private static CompletableFuture<Reply> getMetrics(
+            Exchange exchange, boolean allNodes, List<MetricValues> ownMetrics) {
         return callAdmin(
                 exchange,
                 AdminRequest.newBuilder().setMetrics(MetricsRequest.newBuilder().setAllNodes(allNodes)),
-                response -> {
-                    byte[] text = PrometheusText.format(response.getMetrics(), allNodes)
-                            .getBytes(UTF_8);
-                    return exchange.acceptsGzip()
-                            ? Reply.ofBytes(PrometheusText.CONTENT_TYPE, compressBytes(text))
-                                    .withHeaders(Map.of("Content-Encoding", "gzip"))
-                            : Reply.ofBytes(PrometheusText.CONTENT_TYPE, text);
-                });
+                response -> createMetricsReply(
+                        exchange, response.getMetrics().toBuilder().addAllNodes(ownMetrics), allNodes));
+    }
+
+    /** A gateway's own metrics matter most while the cluster refuses its token, so they need no coordinator. */
+    private static CompletableFuture<Reply> getLocalMetrics(Exchange exchange, Backend backend) {
+        List<MetricValues> ownMetrics = backend.findOwnMetrics().stream().toList();
+        CompletableFuture<Reply> reply = getMetrics(exchange, /* allNodes= */ false, ownMetrics);
+        return ownMetrics.isEmpty()
+                ? reply
+                : reply.exceptionally(_ -> createMetricsReply(
+                        exchange, FleetMetrics.newBuilder().addAllNodes(ownMetrics), /* labelsNodes= */ false));
+    }
+
+    private static Reply createMetricsReply(Exchange exchange, FleetMetrics.Builder metrics, boolean labelsNodes) {
+        byte[] text = PrometheusText.format(metrics.build(), labelsNodes).getBytes(UTF_8);
+        return exchange.acceptsGzip()
+                ? Reply.ofBytes(PrometheusText.CONTENT_TYPE, compressBytes(text))
+                        .withHeaders(Map.of("Content-Encoding", "gzip"))
+                : Reply.ofBytes(PrometheusText.CONTENT_TYPE, text);
     }
 
     private static byte[] compressBytes(byte[] content) {

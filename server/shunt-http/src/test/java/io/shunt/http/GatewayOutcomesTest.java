@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class GatewayOutcomesTest {
     @Test
-    void countsAScreenThatReachesNoCoordinator(@TempDir Path directory) throws IOException {
+    void exportsARejectedScreenWithoutACoordinator(@TempDir Path directory) throws IOException {
         InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
         try (var silentSeed = new ServerSocket(0, 1, loopback);
                 ShuntClient client =
@@ -29,19 +29,16 @@ class GatewayOutcomesTest {
                         client.getMetrics());
                 var socket = new Socket(loopback, server.getPort())) {
             var connection = new RawConnection(socket);
-            // The second response follows the count of the first.
-            for (int count = 0; count < 2; count++) {
-                assertThat(connection
-                                .send(RawConnection.formatPost("/v1/screen", "{"))
-                                .readResponse()
-                                .status())
-                        .isEqualTo(400);
-            }
+            assertThat(connection
+                            .send(RawConnection.formatPost("/v1/screen", "{"))
+                            .readResponse()
+                            .status())
+                    .isEqualTo(400);
 
-            assertThat(client.getMetrics()
-                            .takeSnapshot()
-                            .get("gateway_queries_total{type=\"screen\",outcome=\"INVALID_ARGUMENT\"}"))
-                    .isBetween(1.0, 2.0);
+            connection.send("GET /metrics HTTP/1.1\r\nAuthorization: Bearer " + TestServer.TOKEN + "\r\n\r\n");
+
+            assertThat(connection.readResponse().body())
+                    .contains("shunt_gateway_queries_total{type=\"screen\",outcome=\"INVALID_ARGUMENT\"} 1");
         }
     }
 }
