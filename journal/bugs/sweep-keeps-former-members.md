@@ -9,5 +9,6 @@
 **Fix.** Each tick compares an unfinished group with the coordinator's topology. A recall or a job's step repeats its unread slices on the new members. A sweep lists the group again, but only once its old replicas cannot finish. Answers from two configurations never count toward one quorum: a list that began before a member had copied may lack rows.
 
 **Test.** `LongSweepTest.followsTheMembersOfItsGroups`.
+Seed 290003115, in which a coordinator kept work after the last query, passes with this fix and fails without it. Its cause was not traced, so the fix may only have changed the run.
 
 **Cost.** A sweep lists that group again. Its rows keep their scores and verdicts.

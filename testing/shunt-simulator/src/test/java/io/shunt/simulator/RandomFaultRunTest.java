@@ -59,12 +59,10 @@ class RandomFaultRunTest {
         assertThat(RandomFaultRun.run(seed).failures()).isEmpty();
     }
 
-    /** Known issue. See journal/bugs/seeds-of-release-0.5.md. */
+    /** See journal/bugs/sweep-keeps-former-members.md. */
     @Test
     void endsAllWorkAfterTheLastQuery() {
-        List<String> failures = RandomFaultRun.run(290003115).failures();
-
-        KnownIssue.expectFailure("still has work", () -> assertThat(failures).isEmpty());
+        assertThat(RandomFaultRun.run(290003115).failures()).isEmpty();
     }
 
     /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
