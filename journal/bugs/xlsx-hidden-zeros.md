@@ -8,4 +8,4 @@
 
 **Tests.** Three tests in `RuleWorkbookTest`, from `rejectsNumberThatItsFormatHidesOrScales` on.
 
-**Cost.** A format with a condition is refused if any of its sections hides the value. Colors and conditional formatting are not read.
+**Cost.** Colors are not read. The first fix refused a format with a condition if any section hid the value (xlsx-visible-number-refused.md).

@@ -27,7 +27,20 @@ final class CellText {
     /** {@code 0507.10} after a spreadsheet made it a number: it has lost a zero at each end, so its length is even. */
     private static final Pattern HS_PREFIX_AS_DECIMAL = Pattern.compile("\\d(\\d\\d)*\\.\\d(\\d\\d)*");
 
+    private static final Pattern ACTION = Pattern.compile("(?i)block|inspect");
+    private static final Pattern FIELD_BOUNDARY = Pattern.compile("[,;\\t\\r\\n]");
+
     private CellText() {}
+
+    static boolean isAction(String cell) {
+        return ACTION.matcher(RuleField.strip(cell)).matches();
+    }
+
+    /** Returns whether {@code text} has a line break and a field that is an action, as the rows between two stray quotes do. */
+    static boolean mayEncloseRow(String text) {
+        return (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0)
+                && FIELD_BOUNDARY.splitAsStream(text).anyMatch(CellText::isAction);
+    }
 
     static boolean isDamagedHsPrefix(RuleField field, String cell) {
         return field == RuleField.HS_PREFIX
@@ -52,7 +65,9 @@ final class CellText {
         boolean isAmount =
                 (field == RuleField.KEYWORD || field == RuleField.PARTY) && SpreadsheetValues.isLocalAmount(text);
         String cell =
-                isFormula || isAmount || isEscaped(text) || SpreadsheetValues.mayConvert(text) ? "'" + text : text;
+                isFormula || isAmount || isEscaped(text) || mayEncloseRow(text) || SpreadsheetValues.mayConvert(text)
+                        ? "'" + text
+                        : text;
         return SpreadsheetValues.hasTruncatedLength(cell) ? cell + "|" : cell;
     }
 
@@ -62,6 +77,7 @@ final class CellText {
         }
         String value = text.replaceFirst("'+", "");
         return ESCAPED.matcher(text).lookingAt()
+                || mayEncloseRow(value)
                 || SpreadsheetValues.mayConvert(value)
                 || SpreadsheetValues.isLocalAmount(value);
     }

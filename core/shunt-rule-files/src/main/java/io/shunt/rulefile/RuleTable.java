@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +37,6 @@ final class RuleTable {
     private static final Pattern BASE_DIGEST_HEADER = Pattern.compile(BASE_DIGEST_PREFIX + "(\\p{XDigit}{16})");
 
     private static final Set<String> NOTE_HEADERS = Set.of("notes", "remark", "remarks", "comment", "comments");
-    private static final Pattern ACTION = Pattern.compile("(?i)block|inspect");
 
     private final RuleCollector collector;
     private final boolean commaGroupsDigits;
@@ -88,9 +88,7 @@ final class RuleTable {
             collector.add(position, () -> parseRule(rowIndex, cells));
         } else if (isHeader(cells)) {
             parseHeader(position, cells);
-        } else if (cells.stream()
-                .map(RuleField::strip)
-                .anyMatch(cell -> ACTION.matcher(cell).matches())) {
+        } else if (cells.stream().anyMatch(CellText::isAction)) {
             // Sorting a sheet can move its header down, and skipping the rows above it would delete those rules.
             throw collector.createError(position, "found a rule above the header row");
         }
@@ -136,7 +134,7 @@ final class RuleTable {
         List<String> notes = new ArrayList<>();
         for (int index = 0; index < cells.size(); index++) {
             try {
-                checkNoEnclosedRow(index, cells.get(index));
+                checkNoEnclosedRow(cells, index);
                 parseCell(index, cells.get(index), builder, notes);
                 checkNotContinuation(cells, index);
             } catch (ShuntException e) {
@@ -144,25 +142,49 @@ final class RuleTable {
             }
         }
         builder.setText(RuleField.NOTE, String.join("; ", notes));
-        return builder.build();
+        Rule rule = builder.build();
+        checkNoZeroWeight(rule, cells, rowIndex);
+        return rule;
     }
 
-    /** Two stray quotes in a CSV file, such as ditto marks, make the rows between them one cell. A spreadsheet keeps that cell. */
-    private void checkNoEnclosedRow(int columnIndex, String cell) {
-        if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+    /** Programs write 0 for an empty cell, and every parcel weighs more. An export has that bound only if the catalog does. */
+    private void checkNoZeroWeight(Rule rule, List<String> cells, int rowIndex) {
+        int index = columns.indexOf(RuleField.MAX_WEIGHT_G);
+        if (baseDigest == null
+                && Objects.equals(rule.conditions().maxWeightG(), 0L)
+                && !RuleField.strip(cells.get(index)).startsWith("'")
+                && RuleField.ALL.stream()
+                        .anyMatch(other -> other != RuleField.MAX_WEIGHT_G
+                                && other.isCondition()
+                                && !other.getValues(rule).isEmpty())) {
+            throw ShuntException.invalidArgument(
+                    "max_weight_g=0 looks like a placeholder for no value, and would keep the rule's other conditions from matching; clear the cell, or write '0 if it is meant (%s)"
+                            .formatted(formatAddress(rowIndex, index)));
+        }
+    }
+
+    /**
+     * Two stray quotes in a CSV file, such as ditto marks, make the rows between them one cell. A spreadsheet keeps that cell. Without
+     * the quotes, its first line and a line with an action would each complete a row.
+     */
+    private void checkNoEnclosedRow(List<String> cells, int columnIndex) {
+        String cell = cells.get(columnIndex);
+        if (!CellText.mayEncloseRow(cell) || RuleField.strip(cell).startsWith("'")) {
             return;
         }
         int actionIndex = columns.indexOf(RuleField.ACTION);
         for (String separator : RuleCsv.SEPARATORS) {
-            boolean hasRow = (separator.repeat(columnIndex) + cell)
+            List<List<String>> rows = (separator.repeat(columnIndex)
+                            + cell
+                            + separator.repeat(cells.size() - columnIndex - 1))
                     .lines()
-                    .map(line -> line.split(separator, -1))
-                    .anyMatch(fields -> fields.length > Math.max(actionIndex, 1)
-                            && ACTION.matcher(RuleField.strip(fields[actionIndex]))
-                                    .matches());
-            if (hasRow) {
+                    .map(line -> List.of(line.split(separator, -1)))
+                    .toList();
+            if (rows.getFirst().size() >= columns.size()
+                    && rows.stream()
+                            .anyMatch(row -> row.size() >= columns.size() && CellText.isAction(row.get(actionIndex)))) {
                 throw ShuntException.invalidArgument(
-                        "the cell %s encloses the row of another rule; remove the stray quotes around it, or its line breaks if it is one value"
+                        "the cell %s encloses the row of another rule; remove the stray quotes around it, or put ' before it if it is one value"
                                 .formatted(RuleField.quote(cell)));
             }
         }

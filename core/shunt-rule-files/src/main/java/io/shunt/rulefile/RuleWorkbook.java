@@ -69,7 +69,7 @@ final class RuleWorkbook {
         return sheet.rows().entrySet().stream()
                 .limit(RuleTable.MAX_HEADER_ROW)
                 .filter(row -> RuleTable.isHeader(row.getValue().values().stream()
-                        .map(cell -> cell instanceof TextCell(String text) ? text : "")
+                        .map(cell -> cell instanceof TextCell(String text, String _) ? text : "")
                         .toList()))
                 .map(Map.Entry::getKey)
                 .findFirst()
@@ -81,7 +81,7 @@ final class RuleWorkbook {
         sheet.mergedRanges().stream()
                 .filter(range -> range.getFirstRow() > headerIndex)
                 .forEach(range -> fillMergedRange(sheet, range));
-        sheet.rows().forEach(this::addRow);
+        sheet.rows().forEach((rowIndex, cells) -> addRow(rowIndex, cells, sheet.conditionalFormats()));
         return new RuleFile(
                 collector.getRules(),
                 table.getBaseVersion(),
@@ -111,7 +111,7 @@ final class RuleWorkbook {
         }
     }
 
-    private void addRow(int rowIndex, NavigableMap<Integer, Cell> cells) {
+    private void addRow(int rowIndex, NavigableMap<Integer, Cell> cells, List<ConditionalFormat> formats) {
         // A worksheet omits empty cells, so it has no short rows.
         int cellCount = Math.max(table.getColumnCount(), cells.isEmpty() ? 0 : cells.lastKey() + 1);
         List<String> texts = new ArrayList<>(Collections.nCopies(cellCount, ""));
@@ -119,6 +119,7 @@ final class RuleWorkbook {
             int columnIndex = entry.getKey();
             try {
                 texts.set(columnIndex, formatCell(entry.getValue(), table.getField(columnIndex)));
+                checkConditionalFormats(entry.getValue(), rowIndex, columnIndex, formats);
             } catch (ShuntException e) {
                 collector.addError(
                         rowIndex + 1L, RuleTable.formatAddress(rowIndex, columnIndex) + " " + e.getMessage());
@@ -128,9 +129,33 @@ final class RuleWorkbook {
         table.addRow(rowIndex + 1L, rowIndex, texts);
     }
 
+    private void checkConditionalFormats(Cell cell, int rowIndex, int columnIndex, List<ConditionalFormat> formats) {
+        RuleField field = table.getField(columnIndex);
+        if (field == null || field == RuleField.NOTE) {
+            return;
+        }
+        for (ConditionalFormat format : formats) {
+            if (format.containsCell(rowIndex, columnIndex)
+                    && (cell instanceof NumberCell number
+                            ? format.mayMisrepresentNumber(number.value())
+                            : format.mayHideText())) {
+                throw ShuntException.invalidArgument(
+                        "holds a value that the conditional format %s may hide or scale; clear the cell, or remove that format"
+                                .formatted(RuleField.quote(format.format())));
+            }
+        }
+    }
+
     private String formatCell(Cell cell, @Nullable RuleField field) {
         return switch (cell) {
-            case TextCell(String text) -> text;
+            case TextCell(String text, String format) -> {
+                if (field != null && field != RuleField.NOTE && !text.isBlank() && NumberFormats.hidesText(format)) {
+                    throw ShuntException.invalidArgument(
+                            "holds %s, which the number format %s hides; clear the cell, or format it as text"
+                                    .formatted(RuleField.quote(text), RuleField.quote(format)));
+                }
+                yield text;
+            }
             case NumberCell number -> field == null ? Double.toString(number.value()) : formatNumber(number, field);
             case InvalidCell _ when table.getColumnCount() == 0 -> "";
             case InvalidCell(String problem) -> throw ShuntException.invalidArgument(problem);
@@ -143,14 +168,14 @@ final class RuleWorkbook {
         }
         ExcelNumberFormat format = cell.format();
         boolean isHidden = (cell.value() == 0 && cell.sheetHidesZeros())
-                || NumberFormats.mayHideValue(format.getFormat(), cell.value());
+                || NumberFormats.hidesValue(format.getFormat(), cell.value());
         if (isHidden && field == RuleField.NOTE) {
             return "";
         }
         String stored = new BigDecimal(cell.value(), DISPLAY_PRECISION)
                 .stripTrailingZeros()
                 .toPlainString();
-        if (isHidden || (field != RuleField.NOTE && NumberFormats.mayScaleValue(format.getFormat(), cell.value()))) {
+        if (isHidden || (field != RuleField.NOTE && NumberFormats.scalesValue(format.getFormat(), cell.value()))) {
             throw ShuntException.invalidArgument(
                     "holds %s, which the sheet or the number format %s %s; clear the cell, or format it as text and type the value again"
                             .formatted(stored, RuleField.quote(format.getFormat()), isHidden ? "hides" : "scales"));

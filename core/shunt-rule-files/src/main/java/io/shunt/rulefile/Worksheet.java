@@ -11,11 +11,14 @@ import org.apache.poi.ss.util.CellRangeAddress;
  * @param rows the cells that are not empty, by row index and then by column index
  */
 record Worksheet(
-        String name, NavigableMap<Integer, NavigableMap<Integer, Cell>> rows, List<CellRangeAddress> mergedRanges) {
+        String name,
+        NavigableMap<Integer, NavigableMap<Integer, Cell>> rows,
+        List<CellRangeAddress> mergedRanges,
+        List<ConditionalFormat> conditionalFormats) {
     /** A typed value, or the stored result of a formula. */
     sealed interface Cell {}
 
-    record TextCell(String text) implements Cell {}
+    record TextCell(String text, String format) implements Cell {}
 
     /** Dates and percentages are numbers too; only {@code format} tells them apart. */
     record NumberCell(double value, ExcelNumberFormat format, boolean sheetHidesZeros) implements Cell {}

@@ -37,7 +37,7 @@ import org.apache.poi.util.XMLHelper;
 import org.apache.poi.xssf.eventusermodel.ReadOnlySharedStringsTable;
 import org.apache.poi.xssf.eventusermodel.XSSFReader;
 import org.apache.poi.xssf.model.SharedStrings;
-import org.apache.poi.xssf.model.Styles;
+import org.apache.poi.xssf.model.StylesTable;
 import org.apache.poi.xssf.usermodel.XSSFRichTextString;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
@@ -52,7 +52,7 @@ final class WorksheetParser {
             "has a formula whose stored result is missing, outdated or 0; recalculate it or type the value");
 
     private final SharedStrings sharedStrings;
-    private final @Nullable Styles styles;
+    private final @Nullable StylesTable styles;
     private final Set<String> hiddenSheetNames = new HashSet<>();
     private final Map<Integer, ExcelNumberFormat> formatByStyleIndex = new HashMap<>();
     private boolean hasOutdatedResults;
@@ -62,7 +62,7 @@ final class WorksheetParser {
 
     private boolean hidesZeros;
 
-    private WorksheetParser(SharedStrings sharedStrings, @Nullable Styles styles) {
+    private WorksheetParser(SharedStrings sharedStrings, @Nullable StylesTable styles) {
         this.sharedStrings = sharedStrings;
         this.styles = styles;
     }
@@ -114,7 +114,7 @@ final class WorksheetParser {
     }
 
     private Worksheet parseSheet(String name, XMLStreamReader xml) throws XMLStreamException {
-        Worksheet sheet = new Worksheet(name, new TreeMap<>(), new ArrayList<>());
+        Worksheet sheet = new Worksheet(name, new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
         int rowIndex = -1;
         int columnIndex = -1;
         formulaRanges.clear();
@@ -140,10 +140,43 @@ final class WorksheetParser {
                     }
                 }
                 case "mergeCell" -> sheet.mergedRanges().add(CellRangeAddress.valueOf(getAttribute(xml, "ref", "")));
+                case "conditionalFormatting" -> parseConditionalFormats(xml, sheet.conditionalFormats());
                 default -> {}
             }
         }
         return sheet;
+    }
+
+    private void parseConditionalFormats(XMLStreamReader xml, List<ConditionalFormat> formats)
+            throws XMLStreamException {
+        String references = getAttribute(xml, "sqref", "");
+        while (findNextElement(xml, "conditionalFormatting")) {
+            String format = xml.getLocalName().equals("cfRule")
+                    ? findDifferentialFormat(Integer.parseInt(getAttribute(xml, "dxfId", "-1")))
+                    : null;
+            // An error is refused anyway, and a blank cell has no value to hide.
+            if (format != null
+                    && !references.isBlank()
+                    && !getAttribute(xml, "type", "").matches("containsErrors|containsBlanks")) {
+                String operatorName =
+                        getAttribute(xml, "type", "").equals("cellIs") ? getAttribute(xml, "operator", "") : "";
+                String formula =
+                        findNextElement(xml, "cfRule") && xml.getLocalName().equals("formula")
+                                ? xml.getElementText()
+                                : "";
+                formats.add(ConditionalFormat.parse(references, format, operatorName, formula));
+            }
+        }
+    }
+
+    private @Nullable String findDifferentialFormat(int index) {
+        if (styles == null
+                || index < 0
+                || index >= styles._getDXfsSize()
+                || !styles.getDxfAt(index).isSetNumFmt()) {
+            return null;
+        }
+        return styles.getDxfAt(index).getNumFmt().getFormatCode();
     }
 
     private @Nullable Cell parseCell(XMLStreamReader xml, int rowIndex, int columnIndex) throws XMLStreamException {
@@ -182,18 +215,15 @@ final class WorksheetParser {
     }
 
     private Cell createCell(String type, String value, int styleIndex) {
+        ExcelNumberFormat format = formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat);
         return switch (type) {
             case "s" ->
                 new TextCell(
-                        sharedStrings.getItemAt(Integer.parseInt(value.strip())).getString());
+                        sharedStrings.getItemAt(Integer.parseInt(value.strip())).getString(), format.getFormat());
             // This decodes escapes such as _x000D_.
-            case "str", "inlineStr" -> new TextCell(new XSSFRichTextString(value).getString());
-            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE");
-            case "n" ->
-                new NumberCell(
-                        Double.parseDouble(value),
-                        formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat),
-                        hidesZeros);
+            case "str", "inlineStr" -> new TextCell(new XSSFRichTextString(value).getString(), format.getFormat());
+            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE", format.getFormat());
+            case "n" -> new NumberCell(Double.parseDouble(value), format, hidesZeros);
             case "d" -> new InvalidCell(RuleWorkbook.describeDate(value));
             default -> new InvalidCell("has the error " + RuleField.quote(value));
         };

@@ -21,6 +21,7 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleJson;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.RandomRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -311,6 +312,48 @@ class RuleFileTest {
             })
     void rejectsRowsBetweenTwoStrayQuotes(String csv) {
         assertRejected(csv.getBytes(UTF_8), "encloses the row of another rule");
+    }
+
+    @Test
+    void readsANoteWithAnActionInALineThatIsNoRow() {
+        String note = "Order 2026/14\nIf sealed, inspect, then call customs";
+
+        assertThat(parse(("id,action,keyword,note\na,block,x,\"" + note + "\"\n").getBytes(UTF_8)))
+                .extracting(Rule::note)
+                .containsExactly(note);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "'", "''"})
+    void reimportsAnExportWhoseNoteResemblesRows(String prefix) throws IOException {
+        for (String note : List.of(
+                "x\nIf sealed, inspect, then call",
+                "block\nx",
+                ("b,block" + ",x".repeat(30) + "\n").repeat(3).strip())) {
+            List<Rule> rules = List.of(new Rule("a", Action.BLOCK, prefix + note, IVORY.conditions()));
+
+            assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+        }
+    }
+
+    @Test
+    void rejectsAMaxWeightOfZeroBesideAnotherConditionUnlessItIsEscapedOrExported() throws IOException {
+        String csv = "id,action,party,max_weight_g\na,block,%s,%s\n";
+        List<Rule> rules = parse(csv.formatted("Velmatek", "'0").getBytes(UTF_8));
+
+        assertRejected(csv.formatted("Velmatek", "0").getBytes(UTF_8), "placeholder");
+        assertRejected(csv.formatted("Velmatek", "0.0").getBytes(UTF_8), "placeholder");
+        assertThat(rules.getFirst().conditions().maxWeightG()).isZero();
+        assertThat(parse(exportCsv(rules))).isEqualTo(rules);
+        assertThat(parse(csv.formatted("", "0").getBytes(UTF_8))).hasSize(1);
+    }
+
+    @Test
+    void acceptsAMaxValueOfZeroThatAProgramWroteForAnEmptyCell() {
+        KnownIssue.expectFailure(
+                "to raise a throwable",
+                () -> assertThatThrownBy(
+                        () -> parse("id,action,party,max_value_cents\na,block,Velmatek,0\n".getBytes(UTF_8))));
     }
 
     @Test

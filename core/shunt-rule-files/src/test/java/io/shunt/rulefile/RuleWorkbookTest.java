@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.zip.ZipFile;
@@ -106,12 +107,74 @@ class RuleWorkbookTest {
             max_weight_g | 0    | General;General;          | hides
             max_weight_g | 0    | [=0] ;General             | hides
             max_weight_g | 500  | ;;;                       | hides
+            max_weight_g | 500  | [>100] ;0                 | hides
+            max_weight_g | 50   | [>100]0;;                 | hides
+            min_weight_g | 5000 | [<1000]0;#,##0,           | scales
             min_weight_g | 5000 | #,##0,                    | scales
             min_weight_g | 5000 | 0.0,,                     | scales
             """)
     void rejectsNumberThatItsFormatHidesOrScales(String field, double value, String format, String expectedMessage) {
         assertThatThrownBy(() -> readValues(createWithNumber(field, value, format), field))
                 .hasMessageContainingAll("cell D2 holds", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[=0]\"\";General",
+                "[=0]\"-\";#,##0",
+                "[>0]0;;",
+                "[>=1000000]0.0,,;0",
+                "[Red][<0]0;0",
+                "[<5]\"\""
+            })
+    void readsNumberThatTheSelectedSectionDisplays(String format) throws IOException {
+        byte[] workbook = replaceXml(
+                createWithNumber("min_weight_g", 2500, "0.000000"),
+                "0\\.000000",
+                format.replace("\"", "&quot;").replace("<", "&lt;"));
+
+        assertThat(readValues(workbook, "min_weight_g")).containsExactly("2500", "");
+    }
+
+    @Test
+    void rejectsTextOnlyIfItsFormatHidesIt() throws IOException {
+        assertThatThrownBy(() -> readValues(createWithText("keyword", ";;;"), "keyword"))
+                .hasMessageContainingAll("cell D2 holds", "hides");
+        assertThat(readValues(createWithText("note", ";;;"), "note")).containsExactly("old", "");
+        for (String format : List.of("0;-0;;@", "0;;", "0;-0;0;_(@_)", "@")) {
+            assertThat(readValues(createWithText("keyword", format), "keyword")).containsExactly("old", "");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0    | cellIs     | equal       | 0      | true
+            2500 | cellIs     | equal       | 0      | false
+            2500 | cellIs     | greaterThan | 100    | true
+            0    | expression |             | $D2=0  | true
+            2500 | expression |             | D2=0   | false
+            2500 | expression |             | $E2=0  | true
+            """)
+    void rejectsNumberThatAConditionalFormatMayHide(
+            int value, String type, String operator, String formula, boolean isRejected) throws IOException {
+        String rule =
+                "<conditionalFormatting sqref=\"D2:D9\"><cfRule type=\"%s\" dxfId=\"0\" %s><formula>%s</formula></cfRule></conditionalFormatting>"
+                        .formatted(type, operator == null ? "" : "operator=\"" + operator + "\"", formula);
+        byte[] workbook = replaceXml(
+                replaceXml(
+                        createWithNumber("max_value_cents", value, "0"),
+                        "</sheetData>",
+                        "$0" + Matcher.quoteReplacement(rule)),
+                "(<dxfs.*)?</styleSheet>",
+                "<dxfs><dxf><numFmt numFmtId=\"200\" formatCode=\";;;\"/></dxf></dxfs></styleSheet>");
+
+        if (isRejected) {
+            assertThatThrownBy(() -> readValues(workbook, "max_value_cents"))
+                    .hasMessageContainingAll("cell D2", "conditional format");
+        } else {
+            assertThat(readValues(workbook, "max_value_cents")).containsExactly("2500", "");
+        }
     }
 
     @Test
@@ -174,6 +237,13 @@ class RuleWorkbookTest {
         return rules.stream()
                 .map(rule -> String.join("|", field.getValues(rule)))
                 .toList();
+    }
+
+    private static byte[] createWithText(String field, String format) throws IOException {
+        return createWorkbook(field, sheet -> {
+            sheet.value(1, 3, "old");
+            sheet.style(1, 3).format(format).set();
+        });
     }
 
     private static byte[] createWithNumber(String field, double value, String format) throws IOException {

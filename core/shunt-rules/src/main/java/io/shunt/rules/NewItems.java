@@ -25,15 +25,21 @@ final class NewItems {
 
     /** What people and programs write for an empty cell. */
     private static final Pattern PLACEHOLDER = Pattern.compile(
-            "(?i)[(<]?(?:n/a|n\\.a\\.|na|nan|null|nil|none|blank|empty|undefined|not applicable|tbd|any|all)[)>]?|\\\\N|0");
+            "(?i)[(<]?(?:n/a|n\\.a\\.|na|nan|null|nil|none|blank|empty|undefined|not applicable|tbd|any|all)[)>]?|\\\\N|0(?:[.,]0+)?");
 
     private static final String PLACEHOLDER_PROBLEM =
-            "looks like a placeholder for no value, and would keep the rule's other conditions from matching; remove it, or append a period if it is meant";
+            "looks like a placeholder for no value, and would keep the rule's other conditions from matching; remove it, or ";
 
     private NewItems() {}
 
     /** Throws {@link io.shunt.api.ShuntException} for an item of {@code rule} that its {@code storedRule} lacks. */
     static void validate(Rule rule, @Nullable Rule storedRule) {
+        List<String> unNumbers = rule.conditions().unNumber();
+        if (isPlaceholder(rule, RuleField.UN_NUMBER)
+                && (storedRule == null || !storedRule.conditions().unNumber().equals(unNumbers))) {
+            throw RuleField.UN_NUMBER.createError(
+                    unNumbers.getFirst(), PLACEHOLDER_PROBLEM + "write UN0000 if it is meant");
+        }
         for (RuleField field : FIELDS) {
             Set<String> storedItems = storedRule == null
                     ? Set.of()
@@ -43,7 +49,9 @@ final class NewItems {
             for (String item : field.getValues(rule)) {
                 String problem = storedItems.contains(RuleField.strip(item))
                         ? null
-                        : isPlaceholder(rule, field) ? PLACEHOLDER_PROBLEM : findProblem(field, item);
+                        : isPlaceholder(rule, field)
+                                ? PLACEHOLDER_PROBLEM + "append a period if it is meant"
+                                : findProblem(field, item);
                 if (problem != null) {
                     throw field.createError(item, problem);
                 }

@@ -8,6 +8,7 @@ import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.testkit.KnownIssue;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +66,7 @@ class NewItemsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"N/A", "n.a.", "NULL", "nan", "None", "<NA>", "(blank)", "0"})
+    @ValueSource(strings = {"N/A", "n.a.", "NULL", "nan", "None", "<NA>", "(blank)", "0", "0.0", "0,00"})
     void refusesAPlaceholderThatWouldDisableAnotherCondition(String placeholder) {
         for (Conditions.Builder conditions : List.of(
                 Conditions.builder().party(placeholder).keyword("ivory"),
@@ -80,6 +81,18 @@ class NewItemsTest {
                 Action.BLOCK,
                 "",
                 Conditions.builder().party(placeholder + ".").origin("IR").build());
+        assertThatCode(() -> RuleValidator.validateNewItems(meant, null)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesTheUnNumberZeroBesideAnotherCondition() {
+        Conditions.Builder conditions = Conditions.builder().party("Velmatek");
+        var rule = new Rule("a", Action.BLOCK, "", conditions.unNumber("0").build());
+        var meant =
+                new Rule("a", Action.BLOCK, "", conditions.unNumber("UN0000").build());
+
+        assertThatThrownBy(() -> RuleValidator.validateNewItems(rule, null)).hasMessageContaining("placeholder");
+        assertThatCode(() -> RuleValidator.validateNewItems(rule, rule)).doesNotThrowAnyException();
         assertThatCode(() -> RuleValidator.validateNewItems(meant, null)).doesNotThrowAnyException();
     }
 
