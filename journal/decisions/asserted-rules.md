@@ -23,12 +23,13 @@ A change asserts its diff and a set of unchanged rules. `ChangeIntent` stores th
 | A program that upserts a whole list every hour | Storing its ids each time, which would fill the history | Over 4 KiB of ids, each is stored again only after a change of its rule, another author's repetition or a new proposal |
 | Two schedules of one rule | Resolving the second against the first: its approver would have reviewed a diff against a version that may never exist | Refusing the second approval. An approval that applies at once is never refused for a schedule, so an urgent ban goes first |
 | An upsert over a colleague's ban | Requiring `base_version` for each narrowing: the external contract makes it optional, and it fails on any concurrent change | A conflict only if another token wrote the rule last. Proposals are exempt, because the approver sees the diff, and a `base_version` would let any feed void them |
-| A feed over a manual ban | Keeping the manual rule: the source would not equal its file. Comparing authors alone: each rotation of the feed's token would stop it | A conflict if another token's edit follows the source's last import |
+| A feed over a manual ban | Keeping the manual rule: the source would not equal its file. Comparing authors alone: each rotation of the feed's token would stop it | A conflict if another token's edit, export or revert follows the base of the feed's last file |
 
 ## What failed
 
 - The first messages named only the last write of a rule, so a repetition hid the change that the author needed to see. They now name both.
 - An export takes its base from the last version that changed a rule. After a repetition, a fresh export would have conflicted with it, so a repetition counts too.
+- A tester broke four of these rules: see source-export-drops-later-ban.md, feed-drops-manual-ban.md, repetition-not-recorded.md and upgrade-voids-scheduled-edit.md in journal/bugs/.
 - The model failed 2 of its first 300 seeds, because it took the last version that it had read for a request's base, which a schedule can overtake. It now takes the actual base.
 
 ## Checked

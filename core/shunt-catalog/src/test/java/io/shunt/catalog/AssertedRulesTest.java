@@ -19,6 +19,7 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.VersionInfo;
 import java.time.Duration;
@@ -126,10 +127,12 @@ class AssertedRulesTest {
     void sourceFileWithAnExportsDigestStillAssertsAllItsRules() {
         cluster.callSuccessfully(createFeed("a", "b"));
         String digest = getRules().digest();
-        for (List<String> ids : List.of(List.of("a", "c"), List.of("a", "b"))) {
+        for (List<String> ids : List.of(List.of("a"), List.of("a", "b"))) {
             cluster.callSuccessfully(
                     editOptions(createFeed(ids.toArray(String[]::new)), options -> options.setBaseDigest(digest)));
-            assertThat(fixture.listRuleIds()).containsExactly(ids.get(0), ids.get(1), "ivory");
+            assertThat(fixture.listRuleIds())
+                    .containsExactlyElementsOf(
+                            Stream.concat(ids.stream(), Stream.of("ivory")).toList());
         }
 
         fixture.callSuccessfully(createFeed("a", "b", "d"), ALICE);
@@ -158,10 +161,10 @@ class AssertedRulesTest {
         List<Rule> rules = TestCluster.createRules("rule", 1_000);
         cluster.change(rules, List.of());
 
-        assertThat(getInfo(cluster.change(rules, List.of())).getHasRepeatedRules())
-                .isTrue();
-        assertThat(getInfo(cluster.change(rules, List.of())).getHasRepeatedRules())
-                .isFalse();
+        assertThat(getIntent(cluster.change(rules, List.of())).getUnchangedIds())
+                .isNotEmpty();
+        assertThat(getIntent(cluster.change(rules, List.of())).getUnchangedIds())
+                .isEmpty();
         long id = fixture.propose(createDeletion(rules.getLast().id()), null);
         cluster.change(rules, List.of());
         assertConflict(createApproval(id, ""), "repeated");
@@ -234,6 +237,109 @@ class AssertedRulesTest {
     }
 
     @Test
+    void sourceExportConflictsWithEveryLaterBanOfItsOwnToken() {
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        String digest = getRules().digest();
+        CatalogRequest export = editOptions(createFeed("a", "b"), options -> options.setBaseDigest(digest));
+
+        fixture.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), BOB);
+        assertConflict(export, "version 3 by bob changed \"manual\"");
+        fixture.callSuccessfully(
+                editOptions(createFeed("a", "manual", "c"), options -> options.setBaseDigest(digest)), BOB);
+        assertConflict(export, "version 4 by bob changed \"c\"");
+    }
+
+    @Test
+    void manualBanStaysUnseenByAFeedAfterItsOlderProposalAndAfterAnotherTokensExport() {
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        long id = fixture.propose(createFeed("a", "b"), null);
+        cluster.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")));
+        fixture.approve(id);
+        assertConflict(createFeed("a", "b"), "changed \"manual\"");
+
+        String digest = getRules().digest();
+        fixture.callSuccessfully(
+                editOptions(createFeed("a", "manual"), options -> options.setBaseDigest(digest)), ALICE);
+        assertConflict(createFeed("a"), "changed \"manual\"");
+    }
+
+    @Test
+    void feedConflictsWithABanThatAnotherTokenRestored() {
+        fixture.callSuccessfully(createFeed("a", "b"), BOB);
+        long version = fixture.callSuccessfully(createFeed("a"), BOB).getVersion();
+        fixture.callSuccessfully(encodeChange(RuleChange.revertVersion(version)), ALICE);
+
+        assertConflict(createFeed("a"), "version 4 by alice changed \"b\"");
+    }
+
+    @Test
+    void largeRepeatedUpsertConflictsWithAnEarlierExportAndAFeedButNotWithALaterExport() {
+        List<Rule> rules = TestCluster.createRules("rule", 1_000).stream()
+                .map(rule -> rule.withSource("feed"))
+                .toList();
+        cluster.change(rules, List.of());
+        cluster.change(rules, List.of());
+        fixture.callSuccessfully(encodeChange(RuleChange.replaceSource("feed", rules)), BOB);
+        RuleSet export = getRules();
+        long version = cluster.change(rules, List.of());
+        CatalogRequest shortened = encodeChange(RuleChange.replaceSource("feed", rules.subList(1, rules.size())));
+        List<Rule> edited = Stream.concat(Stream.of(createRule("rule", "x")), export.rules().stream())
+                .toList();
+
+        assertThat(getInfo(version).getHasRepeatedRules()).isTrue();
+        assertConflict(shortened, "repeated");
+        assertConflict(editOptions(shortened, options -> options.setBaseDigest(export.digest())), "repeated");
+        fixture.callSuccessfully(encodeChange(RuleChange.mergeRules(export, edited)), BOB);
+        String digest = getRules().digest();
+        fixture.callSuccessfully(editOptions(shortened, options -> options.setBaseDigest(digest)), BOB);
+    }
+
+    @Test
+    void largeRepeatedUpsertConflictsWithAnEarlierMerge() {
+        List<Rule> rules = TestCluster.createRules("rule", 1_000);
+        cluster.change(rules, List.of());
+        cluster.change(rules, List.of());
+        RuleSet export = getRules();
+        cluster.change(rules, List.of());
+        List<Rule> shortened = export.rules().subList(0, rules.size());
+
+        assertConflict(encodeChange(RuleChange.mergeRules(export, shortened)), "version 4 by admin may have repeated");
+        fixture.callSuccessfully(encodeChange(RuleChange.mergeRules(getRules(), shortened)), BOB);
+    }
+
+    @Test
+    void exportThatRepeatsAnotherTokensBanIsProposedOnce() {
+        RuleSet export = getRules();
+        long version = cluster.upsert("horn");
+        CatalogRequest.Builder request =
+                toProposalRequest(encodeChange(RuleChange.mergeRules(export, createRules("horn", "ivory"))), null)
+                        .toBuilder();
+        request.getProposeChangeBuilder().setSkipsEmptyDiff(true);
+
+        fixture.approve(
+                fixture.callSuccessfully(request.build(), ALICE).getProposal().getId());
+
+        assertConflict(encodeChange(RuleChange.revertVersion(version)), "version 3 by alice repeated \"horn\"");
+        assertThat(fixture.callSuccessfully(request.build(), ALICE)
+                        .getProposal()
+                        .getId())
+                .isZero();
+    }
+
+    @Test
+    void schedulesFromBeforeTheFinalizationMayShareAnUnchangedUpsertThatIsThenRepeated() {
+        var upgraded = new ProposalFixture(TestCluster.createUnfinalized(1, 1));
+        for (String id : List.of("horn", "jade")) {
+            upgraded.schedule(createEdit(createRule("ivory", "ivory"), createRule(id, id)), Duration.ofSeconds(30));
+        }
+        upgraded.cluster.finalizeUpgrade();
+        upgraded.cluster.upsert("ivory");
+        upgraded.cluster.scheduler.runFor(Duration.ofSeconds(35));
+
+        assertThat(upgraded.listRuleIds()).containsExactly("horn", "ivory", "jade");
+    }
+
+    @Test
     void catalogThatLostItsRulesStartsANewHistoryOnlyWithBaseVersionZero() {
         fixture.loseCatalog(/* keepsWitnesses= */ true);
         RuleChange file = RuleChange.replaceSource("", createRules("horn"));
@@ -264,6 +370,13 @@ class AssertedRulesTest {
         return cluster.callSuccessfully(CatalogCodec.encodeHistoryRequest(version + 1, 1))
                 .getHistory()
                 .getVersions(0);
+    }
+
+    private ChangeIntent getIntent(long version) {
+        return ((CatalogStateMachine) cluster.getLog(0).getStateMachine())
+                .getState()
+                .getVersion(version)
+                .getIntent();
     }
 
     private static CatalogRequest createEdit(Rule... rules) {

@@ -35,9 +35,14 @@ final class ProposalFixture {
     static final TokenGrant ALICE = TestCluster.createGrant("alice", TokenRole.ANALYST);
     static final TokenGrant BOB = TestCluster.createGrant("bob", TokenRole.ANALYST);
 
-    final TestCluster cluster = new TestCluster(3, 1);
+    final TestCluster cluster;
 
     ProposalFixture() {
+        this(new TestCluster(3, 1));
+    }
+
+    ProposalFixture(TestCluster cluster) {
+        this.cluster = cluster;
         cluster.upsert("ivory");
     }
 

@@ -151,6 +151,30 @@ class ProposalRecoveryTest {
     }
 
     @Test
+    void revocationBeforeARestoreHoldsOnlyTheSchedulesOfThatToken() {
+        for (var grant : List.of(BOB, TestCluster.createGrant("other", TokenRole.ANALYST))) {
+            cluster.callSuccessfully(
+                    CatalogRequest.newBuilder().setCreateToken(grant).build());
+        }
+        long heldId = fixture.schedule(createDeletion("ivory"), DELAY);
+        long keptId = fixture.propose(createUpsert("horn"), fixture.getTime().plus(DELAY));
+        cluster.callSuccessfully(createApproval(keptId, ""));
+        List<BackupPage> backup = fixture.createBackup();
+        fixture.loseCatalog(/* keepsWitnesses= */ true);
+
+        for (String name : List.of("bob", "other")) {
+            cluster.callSuccessfully(
+                    CatalogRequest.newBuilder().setRevokeToken(name).build());
+        }
+        ProposalFixture.createRestore(backup, RestoreOptions.getDefaultInstance())
+                .forEach(cluster::callSuccessfully);
+        cluster.scheduler.runFor(DELAY);
+
+        assertThat(fixture.listRuleIds()).containsExactly("horn", "ivory");
+        assertThat(fixture.getProposal(heldId).reason()).contains("name='bob' was revoked");
+    }
+
+    @Test
     void restoreCannotBypassApproval() {
         long id = fixture.schedule(createDeletion("ivory"), DELAY);
         List<CatalogRequest> restore = ProposalFixture.createRestore(fixture.createBackup(), WITHOUT_SURVIVORS);

@@ -221,6 +221,21 @@ class SweepTest {
     }
 
     @Test
+    void refusesAFilterWithAnNaNumberUntilTheFinalization() {
+        Request.Builder request = Request.newBuilder()
+                .setSweep(TestCluster.createSweep()
+                        .setWhere(ConditionsRecord.newBuilder().addUnNumber("NA1993")));
+        // The cluster version counts only from epoch 1.
+        assertThat(cluster.await(cluster.submit(request, 300)).getFailure().getCode())
+                .isEqualTo("VERSION_CONFLICT");
+
+        cluster.topology =
+                new Topology(cluster.topology.getState().toBuilder().setEpoch(1).build());
+
+        assertExactResult(cluster.await(cluster.submit(request, 300)), List.of(), 1);
+    }
+
+    @Test
     void countsOnlyTheRowsThatPassTheFilter() {
         List<EncodedScan> scans = createScans(40);
         cluster.storeEverywhere(scans);

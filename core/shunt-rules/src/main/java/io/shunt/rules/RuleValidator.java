@@ -1,5 +1,6 @@
 package io.shunt.rules;
 
+import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.ScanCodec;
@@ -42,9 +43,9 @@ public final class RuleValidator {
         }
     }
 
-    /** Returns whether a {@code un_number} of the valid {@code rule} starts with NA or ID, which release 0.5.0 cannot compile. */
-    public static boolean hasNaOrIdNumber(Rule rule) {
-        return rule.conditions().unNumber().stream()
+    /** Returns whether a {@code un_number} of the valid {@code conditions} starts with NA or ID, which release 0.5.0 cannot compile. */
+    public static boolean hasNaOrIdNumber(Conditions conditions) {
+        return conditions.unNumber().stream()
                 .anyMatch(item -> NA_OR_ID.matcher(item).find());
     }
 

@@ -10,9 +10,12 @@ import io.shunt.protocol.wire.VersionInfo;
 import io.shunt.rules.RuleField;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +105,68 @@ record ChangeBase(CatalogState state, long version, RuleTable rules, ChangeCache
                                 : describeVersion(stored.getInfo()) + " " + describeWrites(changedIds, repeatedIds));
             }
         }
+        if (descriptions.isEmpty()) {
+            findOmittedRepetitions(listVersionsAfter(afterVersion), remainingIds).entrySet().stream()
+                    .limit(MAX_LISTED_VERSION_COUNT)
+                    .forEach(entry -> descriptions.add(describeVersion(entry.getValue()) + " may have repeated "
+                            + RuleField.quote(entry.getKey())));
+        }
         return String.join("; ", descriptions);
+    }
+
+    /**
+     * Returns those of {@code ids} that one of {@code versions}, newest first, may have repeated without storing the id, with that
+     * version. The last stored write of such a rule is a repetition by the same author.
+     */
+    Map<String, VersionInfo> findOmittedRepetitions(List<StoredVersion> versions, Collection<String> ids) {
+        Map<String, VersionInfo> newestByAuthor = new HashMap<>();
+        versions.stream()
+                .filter(stored -> stored.getIntent().getOmitsRepeatedIds())
+                .forEach(stored -> newestByAuthor.putIfAbsent(stored.getInfo().getAuthor(), stored.getInfo()));
+        if (newestByAuthor.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, VersionInfo> versionById = new TreeMap<>();
+        findLastRepetitions(0, ids).forEach((id, repetition) -> {
+            VersionInfo newest = newestByAuthor.get(repetition.getAuthor());
+            if (newest != null && newest.getVersion() > repetition.getVersion()) {
+                versionById.put(id, newest);
+            }
+        });
+        return versionById;
+    }
+
+    /** Returns those of {@code ids} whose last stored write is a repetition above {@code afterVersion}, with its version. */
+    Map<String, VersionInfo> findLastRepetitions(long afterVersion, Collection<String> ids) {
+        Set<String> remainingIds = new HashSet<>(ids);
+        Map<String, VersionInfo> versionById = new HashMap<>();
+        for (StoredVersion stored : listVersionsAfter(afterVersion)) {
+            if (remainingIds.isEmpty()) {
+                break;
+            }
+            streamChangedIds(stored).forEach(remainingIds::remove);
+            ChangeIntents.listRepeatedIds(stored.getIntent()).stream()
+                    .filter(remainingIds::remove)
+                    .forEach(id -> versionById.put(id, stored.getInfo()));
+        }
+        return versionById;
+    }
+
+    /** Returns whether a token other than {@code author} was the last to change or repeat one of {@code ids}. */
+    boolean hasLastWriteByOthers(String author, Collection<String> ids) {
+        Set<String> remainingIds = new HashSet<>(ids);
+        for (StoredVersion stored : listVersionsAfter(0)) {
+            if (remainingIds.isEmpty()) {
+                break;
+            }
+            int previousCount = remainingIds.size();
+            streamWrittenIds(stored).forEach(remainingIds::remove);
+            if (remainingIds.size() < previousCount
+                    && !stored.getInfo().getAuthor().equals(author)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** One of the lists is not empty. */

@@ -5,10 +5,9 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
 import io.shunt.protocol.wire.ProposalRecord;
+import io.shunt.protocol.wire.RuleDelta;
 import io.shunt.protocol.wire.RuleIds;
-import io.shunt.protocol.wire.StoredVersion;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +20,11 @@ import java.util.Set;
 final class ChangeIntents {
     private ChangeIntents() {}
 
-    static ChangeIntent createIntent(ChangeRules options, ResolvedChange change) {
+    static ChangeIntent createIntent(long baseVersion, ChangeRules options, ResolvedChange change) {
         return ChangeIntent.newBuilder()
                 .setKind(change.getKind())
+                .setBaseVersion(change.getKind() == ChangeIntent.Kind.KIND_REPLACEMENT ? baseVersion : 0)
+                .setIsExport(change.isExport())
                 .setSource(options.getSource())
                 .setAllowMassDelete(options.getAllowMassDelete())
                 .setUnchangedIds(encodeIds(change.getUnchangedIds()))
@@ -34,14 +35,17 @@ final class ChangeIntents {
     static ChangeIntent reduceForVersion(ChangeBase base, ChangeIntent intent, String author) {
         List<String> ids = listRepeatedIds(intent);
         boolean isSmall = intent.getUnchangedIds().size() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
+        Collection<String> storedIds = isSmall || ids.isEmpty() ? ids : removeRecordedIds(base, ids, author);
         return intent.toBuilder()
-                .setUnchangedIds(encodeIds(isSmall || ids.isEmpty() ? ids : removeRecordedIds(base, ids, author)))
+                .setUnchangedIds(encodeIds(storedIds))
+                .setOmitsRepeatedIds(storedIds.size() < ids.size())
                 .build();
     }
 
     /**
      * Removes each id whose last write is a repetition by {@code author} after the base of every pending proposal. A program
-     * that keeps upserting a whole list would otherwise fill the history.
+     * that keeps upserting a whole list would otherwise fill the history. An export has no known base yet, so its import
+     * uses {@link ChangeBase#findOmittedRepetitions}.
      */
     private static Set<String> removeRecordedIds(ChangeBase base, List<String> ids, String author) {
         long newestProposalBase = base.state().proposals().listPending().stream()
@@ -49,19 +53,21 @@ final class ChangeIntents {
                 .max()
                 .orElse(0);
         Set<String> unrecordedIds = new LinkedHashSet<>(ids);
-        Set<String> remainingIds = new HashSet<>(ids);
-        for (StoredVersion stored : base.listVersionsAfter(newestProposalBase)) {
-            if (remainingIds.isEmpty()) {
-                break;
+        base.findLastRepetitions(newestProposalBase, ids).forEach((id, repetition) -> {
+            if (repetition.getAuthor().equals(author)) {
+                unrecordedIds.remove(id);
             }
-            ChangeBase.streamChangedIds(stored).forEach(remainingIds::remove);
-            for (String id : listRepeatedIds(stored.getIntent())) {
-                if (remainingIds.remove(id) && stored.getInfo().getAuthor().equals(author)) {
-                    unrecordedIds.remove(id);
-                }
-            }
-        }
+        });
         return unrecordedIds;
+    }
+
+    /** Returns the intent of a proposal from before cluster version 7. Only an edit has upserts that {@code rules} already has. */
+    static ChangeIntent deriveIntent(ProposalRecord proposal, RuleTable rules) {
+        List<String> ids = CatalogCodec.parse(RuleDelta.parser(), proposal.getDelta()).getUpsertsList().stream()
+                .filter(rule -> rules.findRule(SortedRules.readId(rule)).equals(rule))
+                .map(SortedRules::readId)
+                .toList();
+        return ChangeIntent.newBuilder().setUnchangedIds(encodeIds(ids)).build();
     }
 
     static List<String> listUnchangedIds(ChangeIntent intent) {

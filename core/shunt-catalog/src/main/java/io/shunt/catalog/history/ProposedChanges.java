@@ -4,6 +4,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.proposal.Proposals;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ProposalRecord;
 import io.shunt.protocol.wire.ProposalStatus;
@@ -20,11 +21,17 @@ import org.jspecify.annotations.Nullable;
 /** Checks what a proposal asserts against the versions that have followed its base, and against other proposals. */
 public final class ProposedChanges {
     /** The rules that a proposal asserts: those that it changes, and those that its base already had. */
-    private record Assertions(ProposalRecord proposal, Set<String> changedIds, Set<String> unchangedIds) {
-        static Assertions decode(ProposalRecord proposal) {
-            Set<String> unchangedIds = new HashSet<>(ChangeIntents.listUnchangedIds(proposal.getIntent()));
+    private record Assertions(
+            ProposalRecord proposal, ChangeIntent intent, Set<String> changedIds, Set<String> unchangedIds) {
+        /** The newest version stands in for the base: a rule in which they differ is a conflict in either set. */
+        static Assertions decode(CatalogState state, RuleTable table, ProposalRecord proposal) {
+            ChangeIntent intent = proposal.hasIntent()
+                    ? proposal.getIntent()
+                    : ChangeIntents.deriveIntent(proposal, table.getTable(state, state.headVersion()));
+            Set<String> unchangedIds = new HashSet<>(ChangeIntents.listUnchangedIds(intent));
             return new Assertions(
                     proposal,
+                    intent,
                     ChangeBase.streamChangedIds(proposal.getDelta())
                             .filter(id -> !unchangedIds.contains(id))
                             .collect(Collectors.toCollection(LinkedHashSet::new)),
@@ -46,7 +53,7 @@ public final class ProposedChanges {
             // The other file lists, as they are, the rules that this one would modify or delete.
             String source = otherIntent.getSource();
             return ChangeIntents.replacesSource(otherIntent, source)
-                            && ChangeIntents.replacesSource(proposal.getIntent(), source)
+                            && ChangeIntents.replacesSource(intent, source)
                             && proposal.getModifiedCount() + proposal.getDeletedCount() > 0
                     ? "replaced the rules " + (source.isEmpty() ? "without a source" : "of source=" + source)
                     : null;
@@ -65,7 +72,7 @@ public final class ProposedChanges {
      * asserts, or repeated one that it changes. Equal content is no exception, because a later author who restored a ban may rely on it.
      */
     public static void checkNoConflict(
-            CatalogState state, ProposalRecord proposal, long checkedVersion, ChangeCache cache) {
+            CatalogState state, RuleTable table, ProposalRecord proposal, long checkedVersion, ChangeCache cache) {
         VersionId base = VersionId.newBuilder()
                 .setVersion(proposal.getBaseVersion())
                 .setContentHash(proposal.getBaseContentHash())
@@ -84,7 +91,7 @@ public final class ProposedChanges {
                 + laterVersions.stream()
                         .mapToLong(StoredVersion::getSerializedSize)
                         .sum());
-        Assertions assertions = Assertions.decode(proposal);
+        Assertions assertions = Assertions.decode(state, table, proposal);
         for (StoredVersion stored : laterVersions) {
             String conflict = assertions.findConflict(ChangeBase.streamChangedIds(stored), stored.getIntent());
             if (conflict != null) {
@@ -97,7 +104,8 @@ public final class ProposedChanges {
     }
 
     /** Throws {@code VERSION_CONFLICT} if the earlier of {@code proposal} and a scheduled one would invalidate the later. */
-    public static void checkOtherSchedules(CatalogState state, ProposalRecord proposal, ChangeCache cache) {
+    public static void checkOtherSchedules(
+            CatalogState state, RuleTable table, ProposalRecord proposal, ChangeCache cache) {
         List<ProposalRecord> schedules = state.proposals().listPending().stream()
                 .filter(other -> other.getStatus() == ProposalStatus.PROPOSAL_STATUS_SCHEDULED)
                 .toList();
@@ -105,14 +113,13 @@ public final class ProposedChanges {
             return;
         }
         cache.checkLimit(proposal.getSerializedSize() + countBytes(schedules));
-        Assertions own = Assertions.decode(proposal);
+        Assertions own = Assertions.decode(state, table, proposal);
         for (ProposalRecord schedule : schedules) {
-            Assertions other = Assertions.decode(schedule);
+            Assertions other = Assertions.decode(state, table, schedule);
             boolean isFirst = Proposals.ACTIVATION_ORDER.compare(proposal, schedule) < 0;
             Assertions first = isFirst ? own : other;
             Assertions second = isFirst ? other : own;
-            String conflict = second.findConflict(
-                    first.changedIds().stream(), first.proposal().getIntent());
+            String conflict = second.findConflict(first.changedIds().stream(), first.intent());
             if (conflict != null) {
                 throw new ShuntException(
                         ErrorCode.VERSION_CONFLICT,
@@ -126,16 +133,27 @@ public final class ProposedChanges {
         }
     }
 
-    /** Returns whether an open or scheduled proposal would change one of the unchanged rules of {@code intent}. */
-    public static boolean contradictsPendingProposal(CatalogState state, ChangeIntent intent, ChangeCache cache) {
+    /**
+     * Returns whether a change without a diff still needs a proposal: it repeats a rule that another token wrote last, or an open or
+     * scheduled proposal would change one of its unchanged rules.
+     */
+    public static boolean needsProposal(
+            CatalogState state, RuleTable table, ChangeIntent intent, String author, ChangeCache cache) {
+        List<String> repeatedIds = ChangeIntents.listRepeatedIds(intent);
+        if (!repeatedIds.isEmpty() && FeatureGate.V0_6.isOpen(state.topology())) {
+            var base = new ChangeBase(state, state.headVersion(), table.getTable(state, state.headVersion()), cache);
+            if (base.hasLastWriteByOthers(author, repeatedIds)) {
+                return true;
+            }
+        }
         List<ProposalRecord> proposals = state.proposals().listPending().stream()
                 .filter(other -> other.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED)
                 .toList();
         cache.checkLimit(countBytes(proposals));
         Set<String> unchangedIds = new HashSet<>(ChangeIntents.listUnchangedIds(intent));
         return proposals.stream()
-                .anyMatch(
-                        other -> Assertions.decode(other).changedIds().stream().anyMatch(unchangedIds::contains));
+                .anyMatch(other -> Assertions.decode(state, table, other).changedIds().stream()
+                        .anyMatch(unchangedIds::contains));
     }
 
     private static long countBytes(List<ProposalRecord> proposals) {

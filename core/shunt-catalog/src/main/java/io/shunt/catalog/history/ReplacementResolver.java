@@ -43,6 +43,9 @@ final class ReplacementResolver {
     /** Adds the replacement's diff and conflicts to the change. */
     void resolveReplacement(String author) {
         change.setKind(isMerge() ? ChangeIntent.Kind.KIND_MERGE : ChangeIntent.Kind.KIND_REPLACEMENT);
+        if (exportedVersion != null) {
+            change.markExport();
+        }
         if (requestedById.values().stream().allMatch(this::hasOtherSource)) {
             change.markEmptyFile();
         }

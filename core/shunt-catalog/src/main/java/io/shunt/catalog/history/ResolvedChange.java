@@ -30,6 +30,7 @@ final class ResolvedChange {
     private ChangeIntent.Kind kind = ChangeIntent.Kind.KIND_EDIT;
     private boolean dependsOnOtherRules;
     private boolean isEmptyFile;
+    private boolean isExport;
 
     ResolvedChange(RuleTable base) {
         this.base = base;
@@ -95,6 +96,15 @@ final class ResolvedChange {
 
     boolean isEmptyFile() {
         return isEmptyFile;
+    }
+
+    /** Records that a replacement has the digest of a version. */
+    void markExport() {
+        isExport = true;
+    }
+
+    boolean isExport() {
+        return isExport;
     }
 
     List<String> getConflicts() {

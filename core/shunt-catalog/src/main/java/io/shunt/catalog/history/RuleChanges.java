@@ -82,7 +82,7 @@ public final class RuleChanges {
                     && !request.getHeader().hasProposeChange()) {
                 UnseenBans.checkEdit(base, change, request.getAuthor());
             }
-            ChangeIntent intent = ChangeIntents.createIntent(options, change);
+            ChangeIntent intent = ChangeIntents.createIntent(baseVersion, options, change);
             StoredVersion.Builder version =
                     StoredVersion.newBuilder().setRequestKey(request.getKey()).setRequestHash(request.getContentHash());
             version.getInfoBuilder()
@@ -106,7 +106,7 @@ public final class RuleChanges {
         long baseVersion = state.headVersion();
         return cache.getEvaluation(state, baseVersion, () -> {
                     cache.checkLimit(proposal.getDelta().size());
-                    ProposedChanges.checkNoConflict(state, proposal, 0, cache);
+                    ProposedChanges.checkNoConflict(state, table, proposal, 0, cache);
                     if (!proposal.getRequiresBase()) {
                         checkRulesNotLost(state, baseVersion);
                     }
@@ -125,6 +125,8 @@ public final class RuleChanges {
                             .setApprover(proposal.getApprover());
                     if (proposal.hasIntent()) {
                         recordIntent(base, proposal.getIntent(), version);
+                    } else if (!change.getUnchangedIds().isEmpty()) {
+                        recordIntent(base, ChangeIntents.deriveIntent(proposal, base.rules()), version);
                     }
                     // Its items were checked when it was proposed, and it may be a revert or a rollback.
                     CatalogCommand command = createCommand(base, change, version, /* restoresStoredRules= */ true);
@@ -196,7 +198,7 @@ public final class RuleChanges {
                     base, intent, version.getInfo().getAuthor());
             version.setIntent(stored)
                     .getInfoBuilder()
-                    .setHasRepeatedRules(!stored.getUnchangedIds().isEmpty());
+                    .setHasRepeatedRules(!stored.getUnchangedIds().isEmpty() || stored.getOmitsRepeatedIds());
         }
     }
 
@@ -270,7 +272,7 @@ public final class RuleChanges {
         if (!entry.after().isEmpty()) {
             Rule rule = CatalogCodec.decodeRule(entry.after());
             sizes.addRule(rule, entry.after());
-            if (RuleValidator.hasNaOrIdNumber(rule)) {
+            if (RuleValidator.hasNaOrIdNumber(rule.conditions())) {
                 FeatureGate.V0_6.requireOpen(state.topology(), "a un_number with NA or ID");
             }
             if (!isStoredRule) {

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Adds a conflict to an edit or a source's replacement without {@code base_version} that drops a ban of another token. */
+/** Adds a conflict to an edit or a source's replacement without {@code base_version} that drops a ban which its author may not have seen. */
 final class UnseenBans {
     private UnseenBans() {}
 
@@ -64,8 +64,8 @@ final class UnseenBans {
     }
 
     /**
-     * A source's file may drop what an earlier import of that source listed, but not what another token has added by hand since
-     * then. If the file is an export, every later change of another token is unseen.
+     * A source's file may drop what an earlier file of that source listed, but not what another token has written since then with
+     * an edit, an export or a revert. If the file is an export, every later change is unseen, because people can share a token.
      */
     static void checkSource(
             ChangeBase base,
@@ -74,19 +74,30 @@ final class UnseenBans {
             String source,
             @Nullable VersionInfo exportedVersion,
             String author) {
+        boolean isExport = exportedVersion != null;
+        long seenVersion = exportedVersion == null ? 0 : exportedVersion.getVersion();
         Set<String> unseenIds = new HashSet<>();
-        for (StoredVersion stored :
-                base.listVersionsAfter(exportedVersion == null ? 0 : exportedVersion.getVersion())) {
-            ChangeIntent intent = stored.getIntent();
-            boolean isOwn = stored.getInfo().getAuthor().equals(author);
-            if (ChangeIntents.replacesSource(intent, source) && (isOwn || exportedVersion == null)) {
+        List<StoredVersion> unseenVersions = new ArrayList<>();
+        for (StoredVersion stored : base.listVersionsAfter(seenVersion)) {
+            if (stored.getInfo().getVersion() <= seenVersion) {
                 break;
             }
-            boolean isManual = stored.hasIntent() && intent.getKind() != ChangeIntent.Kind.KIND_RESTORATION;
-            if (!isOwn && (isManual || exportedVersion != null)) {
+            ChangeIntent intent = stored.getIntent();
+            boolean isOwn = stored.getInfo().getAuthor().equals(author);
+            if (!isExport && ChangeIntents.replacesSource(intent, source) && (isOwn || !intent.getIsExport())) {
+                // A proposal keeps the rules that were added after its base, although its file does not list them.
+                seenVersion = Math.max(seenVersion, intent.getBaseVersion());
+            } else if (isExport || (!isOwn && stored.hasIntent())) {
+                unseenVersions.add(stored);
                 ChangeBase.streamWrittenIds(stored).forEach(unseenIds::add);
             }
         }
+        unseenIds.addAll(base.findOmittedRepetitions(
+                        unseenVersions,
+                        change.getEntries().stream()
+                                .map(ResolvedChange.Entry::id)
+                                .toList())
+                .keySet());
         var unseenDiff = new RuleDiff(
                 List.of(),
                 diff.modified().stream()
@@ -98,8 +109,13 @@ final class UnseenBans {
                         .toList());
         List<String> ids = BanCoverage.findNarrowedRuleIds(unseenDiff, streamAssertedRules(base, change, diff));
         if (!ids.isEmpty()) {
-            change.addConflict("the replacement of source=%s removes or narrows rules that another token has edited: %s"
-                    .formatted(source, base.describeLastChanges(0, ids)));
+            change.addConflict("the replacement of source=%s removes or narrows rules that %s: %s"
+                    .formatted(
+                            source,
+                            isExport
+                                    ? "were written after the export that its base_digest names"
+                                    : "another token has edited",
+                            base.describeLastChanges(0, ids)));
         }
     }
 

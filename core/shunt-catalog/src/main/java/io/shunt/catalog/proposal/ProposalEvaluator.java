@@ -96,7 +96,8 @@ public final class ProposalEvaluator {
         StoredVersion version = evaluation.requireCommand().getVersions(0);
         if (change.getSkipsEmptyDiff()
                 && version.getDelta().isEmpty()
-                && !ProposedChanges.contradictsPendingProposal(state, evaluation.intent(), request.getChangeCache())) {
+                && !ProposedChanges.needsProposal(
+                        state, table, evaluation.intent(), request.getAuthor(), request.getChangeCache())) {
             return new Finished(ProposalRecord.newBuilder()
                     .setBaseVersion(state.headVersion())
                     .build());
@@ -162,13 +163,13 @@ public final class ProposalEvaluator {
             if (isDue(proposal)) {
                 return applyProposal(approved);
             }
-            ProposedChanges.checkNoConflict(state, proposal, 0, request.getChangeCache());
+            ProposedChanges.checkNoConflict(state, table, proposal, 0, request.getChangeCache());
         } catch (ShuntException e) {
             // The approval is refused, so the record gets no approver.
             return updateProposal(ProposalRepairs.markConflicted(proposal, e.getMessage()));
         }
         // This refusal leaves the proposal open, because the other schedule can be rejected.
-        ProposedChanges.checkOtherSchedules(state, proposal, request.getChangeCache());
+        ProposedChanges.checkOtherSchedules(state, table, proposal, request.getChangeCache());
         return updateProposal(approved);
     }
 
@@ -178,7 +179,7 @@ public final class ProposalEvaluator {
             if (isDue(proposal)) {
                 return applyProposal(proposal);
             }
-            ProposedChanges.checkNoConflict(state, proposal, checkedVersion, request.getChangeCache());
+            ProposedChanges.checkNoConflict(state, table, proposal, checkedVersion, request.getChangeCache());
             return new Finished(proposal);
         } catch (ShuntException e) {
             return updateProposal(ProposalRepairs.markConflicted(proposal, e.getMessage()));

@@ -83,20 +83,27 @@ public final class ProposalRepairs {
             return markConflicted(
                     stored, "the catalog has lost a later approval, rejection or activation of the proposal");
         }
-        return recorded.getRevokedTokenName().isEmpty()
-                ? null
-                : stored.toBuilder()
+        return recorded.getRevokedTokenNamesList().stream()
+                .filter(name -> dependsOnToken(stored, name))
+                .findFirst()
+                .map(name -> stored.toBuilder()
                         .setStatus(ProposalStatus.PROPOSAL_STATUS_OPEN)
                         .clearApprover()
                         .clearApprovalKey()
                         .setReason("token name='%s' was revoked, so the proposal needs a new review and approval"
-                                .formatted(recorded.getRevokedTokenName()))
-                        .build();
+                                .formatted(name))
+                        .build())
+                .orElse(null);
+    }
+
+    private static boolean dependsOnToken(ProposalRecord proposal, String name) {
+        return proposal.getProposer().equals(name) || proposal.getApprover().equals(name);
     }
 
     /**
      * Marks in {@code next} the open and scheduled proposals that the token {@code name} proposed or approved. The mark is part of
-     * the revocation's command, so neither a due schedule nor a new token with that name can precede it.
+     * the revocation's command, so neither a due schedule nor a new token with that name can precede it. A proposal that a
+     * restore may still bring back is marked too, and {@link #findRepair} then compares the names.
      */
     public static ClusterState recordRevocation(CatalogState state, ClusterState next, String name) {
         if (!FeatureGate.V0_6.isOpen(next)) {
@@ -105,11 +112,10 @@ public final class ProposalRepairs {
         ClusterState.Builder topology = next.toBuilder();
         for (PendingProposal.Builder entry : topology.getPendingProposalsBuilderList()) {
             ProposalRecord proposal = state.proposals().findProposal(entry.getId());
-            if (proposal != null
-                    && entry.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED
-                    && (proposal.getProposer().equals(name)
-                            || proposal.getApprover().equals(name))) {
-                entry.setRevokedTokenName(name);
+            if (entry.getStatus() != ProposalStatus.PROPOSAL_STATUS_CONFLICTED
+                    && (proposal == null || dependsOnToken(proposal, name))
+                    && !entry.getRevokedTokenNamesList().contains(name)) {
+                entry.addRevokedTokenNames(name);
             }
         }
         return topology.build();

@@ -8,11 +8,13 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.QueryTrace;
@@ -37,6 +39,7 @@ import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.PlanNode;
 import io.shunt.query.plan.Planner;
 import io.shunt.query.plan.Snapshot;
+import io.shunt.rules.RuleValidator;
 import io.shunt.rules.ScanFilter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -129,6 +132,10 @@ public final class SweepExecution extends QueryExecution {
         pin.topology()
                 .checkStationsKnown(
                         ScanCodec.decodeTime(query.getFrom()), tracker.getLoop().wallTimeMillis());
+        ClusterState state = pin.topology().getState();
+        if (!FeatureGate.V0_6.isOpen(state) && RuleValidator.hasNaOrIdNumber(RuleCodec.decode(query.getWhere()))) {
+            FeatureGate.V0_6.requireOpen(state, "a un_number with NA or ID");
+        }
         long nowNanos = nanoTime();
         List<String> previousCoordinators =
                 sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
