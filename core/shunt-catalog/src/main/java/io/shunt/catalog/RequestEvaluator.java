@@ -103,7 +103,6 @@ final class RequestEvaluator {
                 throw new ShuntException(ErrorCode.PERMISSION_DENIED, FirstTopology.AWAITS_RESTORE_MESSAGE);
             }
             UnknownFields.checkAllFields(header);
-            RequestGates.checkRequest(header, state.topology());
             return switch (header.getKindCase()) {
                 case PROPOSE_CHANGE, APPROVE_PROPOSAL, REJECT_PROPOSAL, SETTLE_PROPOSAL ->
                     changeProposal(state, request);

@@ -157,12 +157,6 @@ final class RequestForwarder {
                         .build());
                 return;
             }
-            try {
-                RequestGates.checkRequest(request, pin.topology().getState());
-            } catch (ShuntException e) {
-                finish(createFailure(e.getCode(), e.getMessage()));
-                return;
-            }
             if (request.hasGetActiveVersion()) {
                 finish(CatalogResponse.newBuilder()
                         .setVersion(pin.ruleVersion())
