@@ -25,3 +25,5 @@ On the release's code, 22 of the 23 seeds pass, and 280007411 still shows its kn
 | 290000110, 290001797 | A driver's request to the catalog still timed out after the faults. The symptom is that of the two deadlocks, so a third cause is likely. Both runs have a lost disk and wrong clocks |
 | 290003115, 290004079 | A coordinator kept work under the `static` baseline. It may wait for a lost task, as `hedge` did |
 | 290000131, 290003982 | A lookback sweep missed after the faults. The first was a refusal, as in the known issue; the second was not examined |
+
+In 0.6.0, seeds 290003115 and 290004079 pass, because other changes shifted their schedules. The `static` baseline is unchanged, so its bug counts as open, and needs a new seed.
