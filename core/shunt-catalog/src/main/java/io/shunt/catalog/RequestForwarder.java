@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
-import io.shunt.api.ShuntException;
 import io.shunt.catalog.distribution.BlobTransfers;
 import io.shunt.catalog.pin.QuorumPinner;
 import io.shunt.protocol.Pin;
