@@ -167,6 +167,7 @@ public final class GenerationSwitch {
         // The entries after a snapshot can include the seal, of which no other replica of the next generation has a
         // copy.
         if (isSwitching
+                || log.getHealth() == ReplicatedLog.Health.UNOPENED
                 || log.isLoadingSnapshot()
                 || !isSuccessor(position.getTopology())
                 || (exclusionReason != null && !hasOwnAddress(position.getTopology()))) {

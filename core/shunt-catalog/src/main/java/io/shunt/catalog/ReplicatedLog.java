@@ -61,6 +61,8 @@ public interface ReplicatedLog extends Component {
 
     enum Health {
         WORKING,
+        /** A read error has hidden the log since the start, so its generation is unknown. No generation may start. */
+        UNOPENED,
         /** An I/O error has ended the log's session, and no later one has caught up. */
         FAILED,
         /** After {@link #halt}, or while the next generation starts. */

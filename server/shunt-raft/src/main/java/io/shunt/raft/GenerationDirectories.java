@@ -27,6 +27,9 @@ final class GenerationDirectories {
     private final Path root;
     private final DirectorySync syncDirectory;
 
+    /** A directory that this process has created, and whose sync has failed. No other generation's directory is ever deleted. */
+    private @Nullable Path unsyncedPath;
+
     /** @param topology names the generation and its replicas; null for the first generation */
     record LogDirectory(Path path, @Nullable Topology topology) {}
 
@@ -60,14 +63,15 @@ final class GenerationDirectories {
         return new LogDirectory(latest.get(), new Topology(ClusterState.parseFrom(topology)));
     }
 
-    /** Without {@code seed} records, the log is empty. No server may have opened the log of that generation. */
+    /** Without {@code seed} records, the log is empty. It throws if the disk has a log of that generation. */
     LogDirectory createDirectory(ClusterState topology, List<ByteString> seed) throws IOException {
         Path incomplete = root.resolve("incomplete-generation");
         LogDirectory created = getDirectory(topology);
         FileUtils.deleteFully(incomplete);
-        if (Files.exists(created.path())) {
-            // The sync of an earlier attempt has failed. Another sync could succeed without storing that rename.
+        if (created.path().equals(unsyncedPath)) {
+            // Another sync could succeed without storing the earlier attempt's rename.
             Files.move(created.path(), incomplete, ATOMIC_MOVE);
+            unsyncedPath = null;
             FileUtils.deleteFully(incomplete);
         }
         DurableFiles.createDirectories(incomplete);
@@ -77,7 +81,9 @@ final class GenerationDirectories {
         SnapshotFiles.write(incomplete.resolve(TOPOLOGY_FILE_NAME).toFile(), List.of(topology.toByteString()));
         DurableFiles.sync(incomplete);
         Files.move(incomplete, created.path(), ATOMIC_MOVE);
+        unsyncedPath = created.path();
         syncDirectory.sync(root);
+        unsyncedPath = null;
         return created;
     }
 

@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.LogPosition;
 import io.shunt.protocol.wire.RaftMessage;
 import io.shunt.raft.GenerationDirectories.LogDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private Runnable onStatusChanged = () -> {};
     private @Nullable Topology clusterFile;
     private @Nullable Topology topology;
+
+    /** Why the latest generation on the disk is unknown, or null once it is known. */
+    private volatile @Nullable String openFailure;
 
     /** Null in the first generation. */
     private @Nullable CatalogGeneration generation;
@@ -104,15 +108,25 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void start() {
         clusterFile = topology;
-        try {
-            openGeneration(generationDirectories.findLatestDirectory(), RaftLog.INVALID_LOG_INDEX);
-        } catch (IOException e) {
-            halt(
-                    "cannot open the catalog log: %s; if it persists and the other replicas are intact, empty %s and restart"
-                            .formatted(e, directory));
-        }
+        openLatestGeneration();
         requireNonNull(witnesses).start();
         measureFreeSpace();
+    }
+
+    private void openLatestGeneration() {
+        if (isClosed) {
+            return;
+        }
+        try {
+            openGeneration(generationDirectories.findLatestDirectory(), RaftLog.INVALID_LOG_INDEX);
+            openFailure = null;
+        } catch (IOException | UncheckedIOException e) {
+            openFailure =
+                    "cannot open the catalog log: %s; if it persists and the other replicas are intact, empty %s and restart"
+                            .formatted(e, directory);
+            LOG.error("retrying: {}", openFailure);
+            scheduleRetry(this::openLatestGeneration);
+        }
     }
 
     private void measureFreeSpace() {
@@ -132,6 +146,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public Health getHealth() {
+        if (openFailure != null) {
+            return Health.UNOPENED;
+        }
         if (haltReason != null) {
             return Health.HALTED;
         }
@@ -273,6 +290,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public @Nullable String getUnreadyReason() {
+        if (openFailure != null) {
+            return openFailure;
+        }
         if (haltReason != null) {
             return haltReason;
         }

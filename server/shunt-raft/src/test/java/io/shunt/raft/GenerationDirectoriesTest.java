@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,15 +25,30 @@ class GenerationDirectoriesTest {
 
     @Test
     void createsTheDirectoryAgainAfterAFailedSync() throws IOException {
-        var failing = new GenerationDirectories(root, _ -> {
-            throw new IOException("Input/output error");
+        var syncCount = new AtomicInteger();
+        var directories = new GenerationDirectories(root, _ -> {
+            if (syncCount.incrementAndGet() == 1) {
+                throw new IOException("Input/output error");
+            }
         });
-        assertThatThrownBy(() -> failing.createDirectory(TOPOLOGY, SEED)).isInstanceOf(IOException.class);
-        var directories = new GenerationDirectories(root);
+        assertThatThrownBy(() -> directories.createDirectory(TOPOLOGY, SEED)).isInstanceOf(IOException.class);
 
         Path path = directories.createDirectory(TOPOLOGY, SEED).path();
 
         assertThat(directories.findLatestDirectory().topology().getState()).isEqualTo(TOPOLOGY);
+        assertThat(readSeed(path)).isEqualTo(SEED);
+    }
+
+    @Test
+    void keepsAnExistingLogOfTheSameGeneration() throws IOException {
+        var directories = new GenerationDirectories(root);
+        Path path = directories.createDirectory(TOPOLOGY, SEED).path();
+
+        for (GenerationDirectories process : List.of(directories, new GenerationDirectories(root))) {
+            assertThatThrownBy(() -> process.createDirectory(TOPOLOGY, List.of()))
+                    .isInstanceOf(IOException.class);
+        }
+
         assertThat(readSeed(path)).isEqualTo(SEED);
     }
 

@@ -80,6 +80,10 @@ public final class CatalogRecovery {
 
     /** Runs one attempt for the operator. */
     public void recoverCatalog(RecoveryRequest request, Consumer<RecoveryResult> onResult) {
+        if (log.getHealth() == ReplicatedLog.Health.UNOPENED) {
+            onResult.accept(createRefusal(ErrorCode.CATALOG_UNAVAILABLE, requireNonNull(log.getUnreadyReason())));
+            return;
+        }
         generations.readLog(content -> {
             if (generations.isSwitching()
                     || (attempt != null && (attempt.request != null || attempt.phase != Phase.SURVEYING))) {
