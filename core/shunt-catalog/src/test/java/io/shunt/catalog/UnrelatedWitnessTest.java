@@ -2,22 +2,33 @@ package io.shunt.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.protocol.wire.WitnessRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The worker rule-0 runs on a disk from another cluster, whose epoch is higher. */
+/** The worker rule-0 runs on a disk from another cluster, whose epoch is higher. A clone was restored from this cluster's backup. */
+@ParameterizedClass(name = "isClone={0}")
+@ValueSource(booleans = {false, true})
 class UnrelatedWitnessTest {
+    @Parameter
+    boolean isClone;
+
     private final TestCluster otherCluster = new TestCluster(1, 1, 2);
     private final TestCluster cluster = new TestCluster(3, 1);
 
     @BeforeEach
-    void moveDiskFromOtherCluster() {
+    void moveDiskFromOtherCluster() throws IOException {
         for (int index = 0; index < 5; index++) {
             otherCluster.callSuccessfully(CatalogRequest.newBuilder()
                     .setCreateToken(TestCluster.createGrant("trial-" + index, TokenRole.MONITOR))
@@ -26,7 +37,35 @@ class UnrelatedWitnessTest {
         otherCluster.scheduler.runFor(Duration.ofSeconds(3));
         cluster.upsert("ivory");
         cluster.witnessStoreById.put("rule-0", otherCluster.witnessStoreById.get("rule-0"));
+        if (isClone) {
+            setRestoredRecord("clone-");
+        }
         cluster.restart("rule-0");
+    }
+
+    /** Gives rule-0 the record of a catalog that was restored from this one. Only rule-0's address gets no {@code addressPrefix}. */
+    private void setRestoredRecord(String addressPrefix) throws IOException {
+        WitnessStore store = cluster.witnessStoreById.get("rule-0");
+        WitnessRecord.Builder record = store.readRecord().toBuilder();
+        ClusterState.Builder topology = record.getTopologyBuilder();
+        topology.getLineageBuilder()
+                .setOriginalCatalogId(
+                        cluster.topologyById.get("catalog-0").getState().getCatalogId());
+        for (Member.Builder member : topology.getMembersBuilderList()) {
+            member.setAddress((member.getId().equals("rule-0") ? "" : addressPrefix) + member.getId() + ":7000");
+        }
+        store.writeRecord(record.build());
+    }
+
+    @Test
+    void recordOfARestoredCatalogOnTheSameMachinesStopsTheCatalog() throws IOException {
+        setRestoredRecord("");
+
+        cluster.restart("rule-0");
+        var _ = cluster.startCall(TestCluster.createUpsert("coral"));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getLog(0).haltReason).contains("which rule-0 has seen");
     }
 
     @Test

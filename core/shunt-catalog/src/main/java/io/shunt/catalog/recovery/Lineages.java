@@ -6,6 +6,7 @@ import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.OwnedVersions;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Numbers the versions and epochs of a catalog that has lost state, so that no number is used twice. */
@@ -48,6 +51,22 @@ public final class Lineages {
         return topology.getCatalogId() == 0
                 ? List.of()
                 : List.of(topology.getCatalogId(), getOriginalCatalogId(topology));
+    }
+
+    /**
+     * Like {@link #listCatalogIds} for the record of {@code nodeId}, but without the original id if {@code cluster} has no address of
+     * another recorded member. A restore on other machines creates a clone, which does not supersede the backup's catalog.
+     */
+    public static List<Long> listRecordedCatalogIds(ClusterState recorded, String nodeId, ClusterState cluster) {
+        if (getOriginalCatalogId(recorded) == recorded.getCatalogId()) {
+            return listCatalogIds(recorded);
+        }
+        Set<String> addresses =
+                cluster.getMembersList().stream().map(Member::getAddress).collect(Collectors.toSet());
+        return recorded.getMembersList().stream()
+                        .anyMatch(member -> !member.getId().equals(nodeId) && addresses.contains(member.getAddress()))
+                ? listCatalogIds(recorded)
+                : List.of(recorded.getCatalogId());
     }
 
     /** Returns whether both results of {@link #listCatalogIds} are known, and share no id. */

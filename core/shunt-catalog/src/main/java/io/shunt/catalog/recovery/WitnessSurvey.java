@@ -272,7 +272,12 @@ final class WitnessSurvey {
     private void addRecord(String nodeId, WitnessRecord record) {
         if (record.hasTopology()) {
             idsWithRecord.add(nodeId);
-            catalogIdsByNodeId.put(nodeId, Lineages.listCatalogIds(record.getTopology()));
+            // An abridged record has no members.
+            catalogIdsByNodeId.computeIfAbsent(
+                    nodeId,
+                    _ -> record.getTopology().getMembersCount() == 0
+                            ? Lineages.listCatalogIds(record.getTopology())
+                            : Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, clusterFile.getState()));
             heads.add(record.getHead());
             epochByGenerationNumber.merge(
                     record.getTopology().getGeneration().getNumber(),

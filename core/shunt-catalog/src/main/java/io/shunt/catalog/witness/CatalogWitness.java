@@ -44,6 +44,7 @@ public final class CatalogWitness implements Component {
     /** Further requests are dropped, and their senders repeat them. */
     private static final int MAX_PENDING_REPLY_COUNT = 64;
 
+    private final String nodeId;
     private final EventLoop loop;
     private final WitnessStore store;
     private final BackgroundExecutor background;
@@ -56,11 +57,15 @@ public final class CatalogWitness implements Component {
     private long grantedVoteId;
     private boolean isWriting;
     private ByteString topologyHash;
+    /** The cluster file, or the last topology that a catalog has offered. */
+    private ClusterState offeredTopology = ClusterState.getDefaultInstance();
+
     private boolean hasConflict;
     /** A recorded revocation of a token that the conflicting topology grants, or 0. */
     private long lostRevocationId;
 
     public CatalogWitness(NodeContext context, WitnessStore store, BackgroundExecutor background) throws IOException {
+        nodeId = context.nodeId();
         loop = context.loop();
         this.store = store;
         this.background = background;
@@ -92,14 +97,22 @@ public final class CatalogWitness implements Component {
         }
         // Only a forced recovery can give a catalog other ids than its silent nodes have recorded. They may join
         // until the operator accepts the loss.
-        if (state.getLineage().getStationsLostAtMillis() == 0
-                && Lineages.areUnrelated(Lineages.listCatalogIds(state), Lineages.listCatalogIds(recorded))) {
+        if (state.getLineage().getStationsLostAtMillis() == 0 && hasUnrelatedRecord(state)) {
             return true;
         }
         // Up to 0.3.0, a recovery kept the generation number 0.
         return !Generations.isNewer(state, recorded)
                 || (generation.getNumber() == 0
                         && Lineages.getOriginalCatalogId(state) != Lineages.getOriginalCatalogId(recorded));
+    }
+
+    /** A restored catalog can continue another restored one at new addresses. An original catalog continues none. */
+    private boolean hasUnrelatedRecord(ClusterState topology) {
+        return Lineages.areUnrelated(
+                Lineages.listCatalogIds(topology),
+                Lineages.getOriginalCatalogId(topology) == topology.getCatalogId()
+                        ? Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, topology)
+                        : Lineages.listCatalogIds(record.getTopology()));
     }
 
     private boolean hasPromised() {
@@ -114,6 +127,7 @@ public final class CatalogWitness implements Component {
     @Override
     public void onTopology(Topology topology) {
         ClusterState state = topology.getState();
+        offeredTopology = state;
         hasConflict = conflictsWith(topology);
         lostRevocationId = hasConflict ? findLostRevocation(state) : 0;
         if (!hasConflict) {
@@ -258,7 +272,10 @@ public final class CatalogWitness implements Component {
                 .setId(request.getId())
                 .setEpoch(record.getTopology().getEpoch())
                 .setTopologyHash(topologyHash)
-                .addAllCatalogIds(Lineages.listCatalogIds(record.getTopology()))
+                .addAllCatalogIds(
+                        request.getCatalogId() == record.getTopology().getCatalogId()
+                                ? Lineages.listCatalogIds(record.getTopology())
+                                : Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, offeredTopology))
                 .setTopologyGeneration(Generations.getGeneration(record.getTopology()));
         record.getTopology().getRevokedTokenIdsList().stream().findFirst().ifPresent(reply::setRevokedTokenId);
         if (lostRevocationId != 0) {
