@@ -208,8 +208,24 @@ class ApprovalIT {
             browser.waitForText("#proposal-diff", "deleted");
             browser.click("#approve-proposal", "");
             browser.waitForText("#error", "another token must approve");
+            browser.evaluateScript("(document.body.style.minHeight = '300vh', scrollTo(0, innerHeight))");
+            assertThat(browser.evaluateScript(
+                            "scrollY > 0 && document.querySelector('#error').getBoundingClientRect().top >= 0"))
+                    .as("the refusal stays on screen")
+                    .isEqualTo(true);
+            browser.evaluateScript("scrollTo(0, 0)");
             browser.click("#reject-proposal[aria-disabled=false]", "");
             browser.waitForText("#proposal-facts", "rejected");
+
+            propose(formatBan("horn", ", \"comment\": \"from another page\""));
+            browser.click("#proposal-list tbody tr", "from another page");
+            browser.waitForText("#proposal-facts", "open");
+            String proposalId = browser.getText("#proposal-facts dd");
+            CLUSTER.getClient()
+                    .getProposals()
+                    .rejectProposal(Long.parseLong(proposalId), "withdrawn", null, TestCluster.TIMEOUT)
+                    .join();
+            browser.waitForText("#proposal-facts", "withdrawn");
 
             browser.click("nav a", "Audit");
             browser.waitForText("#audit-events", "proposal_rejected");

@@ -21,6 +21,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 import org.openqa.selenium.support.ui.Wait;
@@ -75,6 +76,12 @@ final class Browser implements AutoCloseable {
             }
             return element;
         });
+    }
+
+    void doubleClick(String selector) {
+        new Actions(driver)
+                .doubleClick(createWait().until(_ -> findVisible(selector, "")))
+                .perform();
     }
 
     void waitForText(String selector, String text) {

@@ -173,6 +173,13 @@ class ConsoleIT {
         browser.click("nav a", "Parcels");
         browser.submit("#parcel", "tusk");
         browser.waitForText("#parcel-decisions", "trial");
+        for (String table : List.of("#parcel-decisions", "#parcel-scans")) {
+            assertThat(browser.getText(table)).containsPattern("intake-0\\s+2\\s");
+        }
+        browser.submit("#parcel-from", Instant.now().plusSeconds(60).toString());
+        browser.waitForText("#parcel-scans", "None within");
+        browser.submit("#parcel-from", "");
+        browser.waitForText("#parcel-decisions", "trial");
         browser.click("#match-parcel", "");
         browser.waitForText("#parcel-matches", "ivory: description has ivory");
         browser.waitForText("#parcel-matches", "trial");
@@ -259,7 +266,22 @@ class ConsoleIT {
         browser.waitForText("#diff ins", "block");
         browser.waitForText("#matches", "ivory");
         browser.waitForNone("#error");
+
+        checkRepeatedLoad("Audit", "#audit-events", MARKUP);
+        checkRepeatedLoad("Proposals", "#proposal-list", "no such proposal");
         assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
+    }
+
+    private static void checkRepeatedLoad(String page, String selector, String expectedText) {
+        try {
+            browser.blockUrls("*/v1/*");
+            browser.click("nav a", page);
+            browser.waitForText("#error", "does not answer");
+        } finally {
+            browser.blockUrls();
+        }
+        browser.waitForText(selector, expectedText);
+        browser.waitForNone("#error");
     }
 
     @Test

@@ -39,6 +39,10 @@ class ConsoleRecallsIT {
 
             browser.waitForText("#recall-rows", "1 of 1 scans changed");
             assertThat(browser.getText("#recall-rows")).contains("P1");
+
+            browser.evaluateScript("(window.submitCount = 0, addEventListener('submit', () => submitCount++))");
+            browser.doubleClick("#recall-start [type=submit]");
+            assertThat(browser.evaluateScript("submitCount")).isEqualTo(1L);
             assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
         }
     }

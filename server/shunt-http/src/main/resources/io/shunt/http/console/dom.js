@@ -40,7 +40,9 @@ export function addClickListener(id, listener) {
   getElement(id).addEventListener('click', event => event.currentTarget.ariaDisabled !== 'true' && listener());
 }
 
+/** A double click submits the form once. */
 export function addSubmitListener(id, listener) {
+  getElement(id).addEventListener('click', event => event.detail > 1 && event.target.type === 'submit' && event.preventDefault());
   getElement(id).addEventListener('submit', event => {
     event.preventDefault();
     listener();

@@ -1,12 +1,12 @@
 // Sign-in, navigation and polling.
 
-import {fetchJson, hasToken, reportErrors, showSignOutReason, signIn, signOut} from './api.js';
+import {fetchJson, hasToken, isTransient, reportErrors, showSignOutReason, signIn, signOut} from './api.js';
 import {loadAuditTrail} from './audit.js';
 import {renderCharts, renderSummary} from './charts.js';
 import {addSubmitListener, formatTime, getElement} from './dom.js';
 import {renderFleet} from './fleet.js';
 import './parcels.js';
-import {loadProposals} from './proposals.js';
+import {loadProposals, refreshProposals} from './proposals.js';
 import {loadRecalls} from './recalls.js';
 import {renderQueries} from './queries.js';
 import {loadRules, retryFailedLoads} from './rules.js';
@@ -18,6 +18,9 @@ const LOADER_BY_VIEW = {overview: loadOverview, rules: loadRulesIfPermitted, pro
 
 let isOverviewDenied = false;
 let areRulesDenied = false;
+
+/** The view whose last load failed with a transient error, or null. */
+let failedViewName = null;
 
 function getViewName() {
   if (!hasToken()) {
@@ -84,17 +87,27 @@ function showView() {
     document.querySelector(hasToken() ? 'nav [aria-current="true"]' : '#token').focus();
   }
   if (LOADER_BY_VIEW[viewName]) {
-    reportErrors(LOADER_BY_VIEW[viewName]);
+    loadView(viewName);
   }
 }
 
+function loadView(viewName) {
+  failedViewName = null;
+  return reportErrors(() => LOADER_BY_VIEW[viewName]().catch(error => {
+    failedViewName = isTransient(error) ? viewName : null;
+    throw error;
+  }));
+}
+
 async function pollView() {
-  if (getViewName() === 'overview' && !document.hidden) {
-    await reportErrors(loadOverview);
-  } else if (getViewName() === 'rules' && !document.hidden) {
+  const viewName = document.hidden ? null : getViewName();
+  if (viewName === 'rules') {
     await retryFailedLoads();
-  } else if (getViewName() === 'recalls' && !document.hidden) {
-    await reportErrors(loadRecalls);
+  } else if (['overview', 'recalls'].includes(viewName) || (viewName !== null && viewName === failedViewName)) {
+    await loadView(viewName);
+  } else if (viewName === 'proposals') {
+    // A success must not clear the banner, which can show a refusal.
+    await refreshProposals().catch(error => isTransient(error) && loadView(viewName));
   }
   setTimeout(pollView, POLL_INTERVAL_MILLIS);
 }

@@ -22,40 +22,41 @@ function renderTable(id, emptyText, headings, rows) {
   replaceContent(id, rows.length > 0 ? createTable(headings, rows) : createPlaceholder(emptyText));
 }
 
-function renderHistory(history) {
+function renderHistory(history, from) {
   const emptyText = history.gaps.length > 0
     ? 'Unknown: none found, but the search has the gaps above.'
-    : 'None within the retention.';
+    : `None within the retention${from && ` since ${from}`}.`;
   replaceContent('parcel-gaps', ...createGapNotices(history.gaps));
   scans = history.scans;
   setEnabled('match-parcel', scans.length > 0);
-  renderTable('parcel-decisions', emptyText, ['Time', 'Type', 'Station', 'Verdict', 'Rules', 'Shadow rules', 'Version', 'Query'],
+  renderTable('parcel-decisions', emptyText, ['Time', 'Type', 'Station', 'Scan', 'Verdict', 'Rules', 'Shadow rules', 'Version', 'Query'],
     history.decisions.map(decision => createRow(
-      decision.at, decision.type, decision.scan.station, createBadge(COLOR_BY_VERDICT[decision.verdict], decision.verdict),
+      decision.at, decision.type, decision.scan.station, decision.scan.id, createBadge(COLOR_BY_VERDICT[decision.verdict], decision.verdict),
       decision.rule_ids.join(', '), formatShadowRules(decision), decision.rule_version, decision.query_id)));
-  renderTable('parcel-scans', emptyText, ['Time', 'Station', 'Shipper', 'Consignee', 'Destination', 'HS code', 'Description'],
+  renderTable('parcel-scans', emptyText, ['Time', 'Station', 'Scan', 'Shipper', 'Consignee', 'Destination', 'HS code', 'Description'],
     history.scans.map(scan => createRow(
-      scan.scanned_at, scan.station, scan.shipper, scan.consignee, scan.destination, scan.hs_code, scan.description)));
+      scan.scanned_at, scan.station, scan.id, scan.shipper, scan.consignee, scan.destination, scan.hs_code, scan.description)));
 }
 
 /** A pasted id often has spaces or invisible characters around it. A parcel may really have those, so it is searched as typed too. */
-async function fetchHistory(text) {
+async function fetchHistory(text, from) {
   const parcels = new Set([text, text.replace(/^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu, '') || text]);
   const histories = await Promise.all([...parcels].map(
-    parcel => fetchJson(`v1/parcels/${encodeURIComponent(parcel)}`, {deadline_ms: DEADLINE_MILLIS})));
+    parcel => fetchJson(`v1/parcels/${encodeURIComponent(parcel)}`, {from, deadline_ms: DEADLINE_MILLIS})));
   return histories.find(history => history.scans.length + history.decisions.length > 0)
     ?? histories.find(history => history.gaps.length > 0)
     ?? histories[0];
 }
 
 async function searchParcel() {
-  const search = fetchHistory(getElement('parcel').value);
+  const from = getElement('parcel-from').value.trim();
+  const search = fetchHistory(getElement('parcel').value, from);
   latestSearch = search;
   ['parcel-decisions', 'parcel-matches', 'parcel-scans'].forEach(id => replaceContent(id));
   setEnabled('match-parcel', false);
   replaceContent('parcel-gaps', createPlaceholder('Searching…'));
   const render = await search.then(
-    history => () => renderHistory(history),
+    history => () => renderHistory(history, from),
     error => () => replaceContent('parcel-gaps', createFailureNotice(error)));
   if (search === latestSearch) {
     render();

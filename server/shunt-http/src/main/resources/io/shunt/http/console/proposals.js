@@ -1,6 +1,6 @@
 // Reviewing, approving, rejecting and creating proposals.
 
-import {LONG_TIMEOUT_MILLIS, fetchJson, postJson, reportErrors} from './api.js';
+import {LONG_TIMEOUT_MILLIS, fetchJson, isTransient, postJson, reportErrors} from './api.js';
 import {
   addClickListener, addSubmitListener, createBadge, createCells, createElement, createFacts, createFailureNotice, createPlaceholder,
   createSelectableRow, createTable, formatCount, formatDateTime, getElement, replaceContent, setEnabled,
@@ -21,12 +21,33 @@ let selection = null;
 /** Kept until the form changes, so that submitting it again after a timeout creates no second proposal. */
 let draftKey = null;
 
+const fetchProposals = async () => (await fetchJson(PATH, {state: getElement('proposal-filter').value})).proposals;
+
+const findSelectedState = () => proposals.find(proposal => proposal.proposal_id === selection?.id)?.state;
+
 export async function loadProposals() {
-  ({proposals} = await fetchJson(PATH, {state: getElement('proposal-filter').value}));
+  proposals = await fetchProposals();
   renderList();
   const id = selection?.id ?? proposals[0]?.proposal_id;
   if (id !== undefined) {
     await selectProposal(id, 0);
+  }
+}
+
+/** Updates the list, and loads the selected proposal again only if its state has changed or its load has failed. */
+export async function refreshProposals() {
+  const previousProposals = proposals;
+  const latestProposals = await fetchProposals();
+  if (proposals !== previousProposals) {
+    return;
+  }
+  const previousState = findSelectedState();
+  if (JSON.stringify(latestProposals) !== JSON.stringify(proposals)) {
+    proposals = latestProposals;
+    renderList();
+  }
+  if (selection !== null && (findSelectedState() !== previousState || selection.needsRetry)) {
+    await selectProposal(selection.id, selection.offset);
   }
 }
 
@@ -64,6 +85,7 @@ async function selectProposal(id, offset) {
   if (current === selection) {
     if (error) {
       replaceContent('proposal-diff', createFailureNotice(error));
+      current.needsRetry = isTransient(error);
       // A recovery may have lost its base.
       setEnabled('reject-proposal', true);
     } else {
