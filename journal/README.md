@@ -121,3 +121,12 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Slowed coordinators and refused parts](decisions/slow-coordinators.md)
 - [Rebasing a running query onto a newer version](decisions/version-rebase.md)
 - [Names and codes as people write them](decisions/wider-matching.md)
+- [What matching version 6 widens](decisions/matching-version-6.md)
+- [Costly rows](decisions/costly-rows.md)
+- [What a change asserts](decisions/asserted-rules.md)
+- [Where a coordinator's runs are recorded](decisions/coordinator-run-numbers.md)
+- [Readers of records that neither starve nor disturb](decisions/readers-of-records.md)
+- [One bound for writes, purges and recoveries](decisions/retention-bound.md)
+- [Finishing a change of the replicas](decisions/seal-progress.md)
+- [The order of a scorer's settings](decisions/settings-order.md)
+- [Measuring where the time goes](decisions/time-profile.md)
