@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The verdict on one row.
  *
  * @param ruleIds every matching enforcing rule, in order of id
- * @param scores the score of every configured scorer, by name
+ * @param scores the scores by scorer name, with that of an {@code on_demand} scorer only if the row needs it
  * @param scan present if a sweep asked for it
  * @param previousVerdict present in a recall: the verdict under its {@code sinceVersion}
  * @param shadowRuleIds at most {@link Limits#MAX_SHADOW_RULES_PER_ROW} matching shadow rules, in order of id
