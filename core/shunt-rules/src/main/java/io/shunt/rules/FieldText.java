@@ -173,8 +173,8 @@ final class FieldText {
         Decodings.Guesses guesses = Decodings.guessTexts(text, version, isListed, steps);
         Decodings.Guesses cutGuesses =
                 mayBeCut ? Decodings.guessCutTexts(text, guesses, version, isListed, steps) : NO_GUESSES;
-        if (sources.size() > 1) {
-            guesses = guesses.unite(Decodings.guessTexts(sources.getLast(), version, isListed, steps));
+        for (String source : sources.subList(1, sources.size())) {
+            guesses = guesses.unite(Decodings.guessTexts(source, version, isListed, steps));
         }
         var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
         if (!guesses.latticePatterns().isEmpty()
@@ -206,14 +206,26 @@ final class FieldText {
         return kind == Terms.PARTY && version.isAtLeast(MatchingVersion.V6);
     }
 
-    /** Returns {@code text} and, if it has initials that the version ignores, the text without them. */
+    /** Returns {@code text} and, if it has initials that the version ignores, the text and its unfolded form without them. */
     private List<String> listSources(String text) {
         if (!ignoresInitials()) {
             return List.of(text);
         }
+        List<String> sources = new ArrayList<>(List.of(text));
+        addWithoutInitials(text, sources);
+        String unfolded = EmailFolding.unfoldText(text);
+        if (!unfolded.equals(text)) {
+            addWithoutInitials(unfolded, sources);
+        }
+        return sources;
+    }
+
+    private void addWithoutInitials(String text, List<String> sources) {
         String unescaped = Escapes.unescape(text, steps);
         String shortened = MiddleInitials.removeInitials(unescaped);
-        return shortened.length() < unescaped.length() ? List.of(text, shortened) : List.of(text);
+        if (shortened.length() < unescaped.length()) {
+            sources.add(shortened);
+        }
     }
 
     private NormalizedText[] readDecodings(Collection<String> decodings) {

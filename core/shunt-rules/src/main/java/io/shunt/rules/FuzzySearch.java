@@ -86,13 +86,17 @@ final class FuzzySearch {
         }
     }
 
-    /** Returns the {@link NameScope#UNSPACED} form of {@code phrase}, with a key that its unedited letters have. */
-    static String markUnspacedPhrase(String phrase) {
+    /**
+     * Returns the {@link NameScope#UNSPACED} form of {@code phrase}, with a key that its unedited letters have. The key of a
+     * long phrase omits its last third if {@code omitsEnd}, and else its first, so that names with one legal form have distinct keys.
+     */
+    static String markUnspacedPhrase(String phrase, boolean omitsEnd) {
         var letters = new StringBuilder();
         phrase.chars()
                 .filter(character -> !NormalizedText.isGap((char) character))
                 .forEach(letter -> letters.append((char) letter));
-        char keyIndex = (char) (letters.length() <= MAX_SHORT_LENGTH ? letters.length() : 0);
+        int omittedPart = omitsEnd ? PART_COUNT - 1 : 0;
+        char keyIndex = (char) (letters.length() <= MAX_SHORT_LENGTH ? letters.length() : omittedPart);
         return NameScope.UNSPACED.markPhrase(keyIndex + letters.toString());
     }
 
@@ -100,7 +104,7 @@ final class FuzzySearch {
     static int computeKey(NameScope scope, CharSequence phrases, int start, int end) {
         int length = NormalizedText.countLetters(phrases, start, end);
         if (scope == NameScope.SPLIT || scope == NameScope.WIDELY_SPLIT) {
-            return computeKey(SPLIT_KIND, hashLetters(phrases, start, end, 0, 0), length);
+            return computeSplitKey(phrases.subSequence(start, end).toString());
         }
         int keyIndex = phrases.charAt(start);
         if (length <= MAX_SHORT_LENGTH) {
@@ -110,6 +114,14 @@ final class FuzzySearch {
         long hash = hashLetters(
                 phrases, start, end, getPrefixLength(length, keyIndex), length - getSuffixLength(length, keyIndex));
         return computeKey(keyIndex, hash, length);
+    }
+
+    /** The key has only the two tokens at the phrase's hard gap, as {@link #probeSplitNames} expects. */
+    private static int computeSplitKey(String phrase) {
+        int gap = phrase.indexOf(NormalizedText.HARD_GAP);
+        int start = NameEdits.findLastWordStart(phrase, gap);
+        int end = NameEdits.findWordEnd(phrase, gap + 1);
+        return computeKey(SPLIT_KIND, hashLetters(phrase, start, end, 0, 0), end - start - 1);
     }
 
     /** Returns the hash of a phrase's letters without those from {@code omittedStart} to {@code omittedEnd}. */

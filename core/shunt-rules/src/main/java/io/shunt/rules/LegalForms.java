@@ -82,16 +82,10 @@ public final class LegalForms {
             addShortWords(Stream.of(FORMS, FURTHER_FORMS, HangulForms.FORMS, TRAILING_FORMS)));
 
     /** Finds the starts of a label that may put an article or a title before a name. */
-    static final LegalForms WITH_SALUTATIONS = new LegalForms(
-            Stream.of(
-                            FORMS,
-                            FURTHER_FORMS,
-                            HangulForms.FORMS,
-                            LEADING_FORMS,
-                            NameAffixes.TITLES,
-                            NameAffixes.SALUTATIONS)
-                    .flatMap(Set::stream),
-            Stream.empty());
+    static final LegalForms WITH_SALUTATIONS = createWithSalutations(Set.of());
+
+    /** Replaces {@link #WITH_SALUTATIONS} from matching version 6. */
+    static final LegalForms WITH_FURTHER_TITLES = createWithSalutations(Addressing.FURTHER_TITLES);
 
     private final AffixTrie forwardTrie;
     private final AffixTrie backwardTrie;
@@ -99,6 +93,20 @@ public final class LegalForms {
     private LegalForms(Stream<String> leadingForms, Stream<String> trailingForms) {
         forwardTrie = new AffixTrie(leadingForms, AffixTrie.FORWARD);
         backwardTrie = new AffixTrie(trailingForms, AffixTrie.BACKWARD);
+    }
+
+    private static LegalForms createWithSalutations(Set<String> furtherTitles) {
+        return new LegalForms(
+                Stream.of(
+                                FORMS,
+                                FURTHER_FORMS,
+                                HangulForms.FORMS,
+                                LEADING_FORMS,
+                                NameAffixes.TITLES,
+                                NameAffixes.SALUTATIONS,
+                                furtherTitles)
+                        .flatMap(Set::stream),
+                Stream.empty());
     }
 
     private static Stream<String> addShortWords(Stream<Set<String>> lists) {

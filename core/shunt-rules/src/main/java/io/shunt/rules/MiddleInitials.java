@@ -5,8 +5,8 @@ import java.util.regex.Pattern;
 /** Removes the initials between two words of a {@code shipper} or {@code consignee}, as "Initials" in docs/matching-specification.md defines. */
 final class MiddleInitials {
     /** A damaged word has marks and symbols in place of its letters. */
-    private static final Pattern INITIALS =
-            Pattern.compile("(?<=WORD{2})\\h++(?:[\\p{Lu}\\p{Ll}](?:\\.\\h*+|\\h++)){1,2}(?=WORD{2})"
+    private static final Pattern INITIALS = Pattern.compile(
+            "(?<=WORD{2}|WORD'WORD|WORD{2}')\\h++(?:[\\p{Lu}\\p{Ll}](?:\\.\\h*+|\\h++)){1,2}(?=(?:WORD['`-])?WORD{2})"
                     .replace("WORD", "[a-zA-Z?[\\P{ASCII}&&\\H]]"));
 
     private MiddleInitials() {}

@@ -45,18 +45,19 @@ final class NameEdits {
         return false;
     }
 
-    /** Returns whether {@code field} has the two tokens of a phrase with 1 to {@code maxInnerCount} others between them. */
+    /** Returns whether {@code field} has the tokens of a phrase, with 1 to {@code maxInnerCount} others at its one hard gap. */
     static boolean containsSplit(
             NormalizedText field, CharSequence phrases, int phraseStart, int phraseEnd, int maxInnerCount) {
-        String[] words = phrases.subSequence(phraseStart, phraseEnd).toString().split(" ", -1);
+        String phrase = phrases.subSequence(phraseStart, phraseEnd).toString();
+        int gap = phrase.indexOf(NormalizedText.HARD_GAP);
         for (int start = 0; start < field.length(); start = field.findTokenEnd(start) + 1) {
-            int end = field.findTokenEnd(start);
-            if (!isToken(field, start, words[0])) {
+            if (!hasTokens(field, start, phrase, 0, gap)) {
                 continue;
             }
+            int end = start + gap;
             for (int count = 0; count < maxInnerCount && end < field.length(); count++) {
                 end = field.findTokenEnd(end + 1);
-                if (end < field.length() && isToken(field, end + 1, words[1])) {
+                if (end < field.length() && hasTokens(field, end + 1, phrase, gap + 1, phrase.length())) {
                     return true;
                 }
             }
@@ -64,8 +65,19 @@ final class NameEdits {
         return false;
     }
 
-    private static boolean isToken(NormalizedText field, int start, String token) {
-        return field.findTokenEnd(start) == start + token.length() && hasRest(field, start, token, 0);
+    /** Returns whether the tokens from {@code start} are those of a range of {@code phrase}, with gaps of any kind. */
+    private static boolean hasTokens(NormalizedText field, int start, String phrase, int phraseStart, int phraseEnd) {
+        int end = start + phraseEnd - phraseStart;
+        if (end > field.length() || !field.isTokenEnd(end)) {
+            return false;
+        }
+        for (int index = start; index < end; index++) {
+            char expected = phrase.charAt(phraseStart + index - start);
+            if (NormalizedText.isGap(expected) ? !field.isTokenEnd(index) : field.charAt(index) != expected) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** After one edit, one of the first two letters of the phrase is still one of the first two. */
@@ -151,6 +163,14 @@ final class NameEdits {
             }
         }
         return end - start >= minLength;
+    }
+
+    static int findLastWordStart(String phrase, int end) {
+        int start = end;
+        while (start > 0 && !NormalizedText.isGap(phrase.charAt(start - 1))) {
+            start--;
+        }
+        return start;
     }
 
     static int findWordEnd(String phrase, int start) {

@@ -19,7 +19,7 @@ enum NameScope {
     SPLIT("&"),
     /** Like {@link #EDITED}, for a person's name or a long one, in which a shorter token may have the edit. */
     EDITED_SHORT_WORD("("),
-    /** Like {@link #SPLIT}, with one or two tokens between them. */
+    /** Like {@link #SPLIT}, for any number of tokens, with one or two more at its only hard gap. */
     WIDELY_SPLIT("*"),
     /** The phrase has no gap, and is the letters of some consecutive tokens. One more gap character selects its key. */
     UNSPACED("%");
@@ -117,7 +117,7 @@ enum NameScope {
                 fieldLength >= getMinTruncatedFieldLength(version)
                         && field.length() > 0
                         && field.containsStartOf(phrases, start, end)
-                        && LegalForms.WITH_SALUTATIONS.findStarts(field, field.length()).stream()
+                        && getLabelForms(version).findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
                                         && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT
                                         && (fieldLength >= MIN_TRUNCATED_FIELD_LENGTH
@@ -132,6 +132,10 @@ enum NameScope {
             count += NormalizedText.isGap(phrases.charAt(index)) ? 0 : 1;
         }
         return index;
+    }
+
+    private static LegalForms getLabelForms(MatchingVersion version) {
+        return version.isAtLeast(MatchingVersion.V6) ? LegalForms.WITH_FURTHER_TITLES : LegalForms.WITH_SALUTATIONS;
     }
 
     private static boolean isInsideWord(CharSequence phrases, int start, int end, int letterCount) {

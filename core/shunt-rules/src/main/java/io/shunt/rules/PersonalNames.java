@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Finds the shorter and longer forms of a person's name, as "Fuzzy names" in docs/matching-specification.md defines. */
 final class PersonalNames {
@@ -26,9 +26,9 @@ final class PersonalNames {
     private static final int MAX_WORD_COUNT = 6;
 
     /** A shorter name is too close to others for an edit in a short word. */
-    private static final int MIN_EDITED_LETTER_COUNT = 9;
+    private static final int MIN_EDITED_LETTER_COUNT = 8;
 
-    private static final int MIN_FAMILY_NAME_LENGTH = 5;
+    private static final int MIN_FAMILY_NAME_LENGTH = 2;
 
     private PersonalNames() {}
 
@@ -67,11 +67,9 @@ final class PersonalNames {
             addOtherOrders(words, action);
             addInitials(words, action);
             addEdits(String.join(" ", words), action);
-            if (words.subList(1, count - 1).stream().allMatch(PersonalNames::hasOnlyInitials)) {
-                addSplitName(NameScope.WIDELY_SPLIT, words, action);
-            }
-        } else if (count == 2) {
-            addSplitName(NameScope.SPLIT, words, action);
+            addSplitNames(words, action);
+        } else if (count == 2 && words.stream().allMatch(word -> NameEdits.findWordEnd(word, 0) == word.length())) {
+            action.accept(NameScope.SPLIT.markPhrase(String.join(" ", words)));
         }
         for (int index = 1; index < count - 1; index++) {
             List<String> head = words.subList(0, index);
@@ -89,11 +87,33 @@ final class PersonalNames {
         }
     }
 
-    private static void addSplitName(NameScope scope, List<String> words, Consumer<String> action) {
-        if (Stream.of(words.getFirst(), words.getLast())
-                .allMatch(word -> NameEdits.findWordEnd(word, 0) == word.length())) {
-            action.accept(scope.markPhrase(words.getFirst() + " " + words.getLast()));
+    /** A field may add middle names after any word but a particle, or spell out the name's middle initials. */
+    private static void addSplitNames(List<String> words, Consumer<String> action) {
+        int count = words.size();
+        for (int index = 1; index < count; index++) {
+            if (index == 1 || !PARTICLES.contains(words.get(index - 1))) {
+                addSplitName(words.subList(0, index), words.subList(index, count), action);
+            }
         }
+        if (count > 2 && words.subList(1, count - 1).stream().allMatch(PersonalNames::hasOnlyInitials)) {
+            addSplitName(words.subList(0, 1), words.subList(count - 1, count), action);
+        }
+    }
+
+    /** The field may have the tokens of each word apart or joined: {@code O'Brien} or {@code OBrien}. */
+    private static void addSplitName(List<String> head, List<String> tail, Consumer<String> action) {
+        for (String tokenGap : List.of(String.valueOf(NormalizedText.SOFT_GAP), "")) {
+            action.accept(NameScope.WIDELY_SPLIT.markPhrase(
+                    joinSoftly(head, tokenGap) + NormalizedText.HARD_GAP + joinSoftly(tail, tokenGap)));
+        }
+    }
+
+    /** Returns {@code words} with a soft gap between each two, and {@code tokenGap} for each gap inside one. */
+    private static String joinSoftly(List<String> words, String tokenGap) {
+        return words.stream()
+                .map(word -> word.replace(NormalizedText.INITIALS_GAP, NormalizedText.SOFT_GAP)
+                        .replace(String.valueOf(NormalizedText.SOFT_GAP), tokenGap))
+                .collect(Collectors.joining(String.valueOf(NormalizedText.SOFT_GAP)));
     }
 
     /** Neither a list nor a label need mark a family name that comes first. */
@@ -118,6 +138,7 @@ final class PersonalNames {
         }
         // Initials and one word say little, so they must be the whole field.
         if (NormalizedText.countLetters(words.getLast(), 0, words.getLast().length()) >= MIN_FAMILY_NAME_LENGTH) {
+            action.accept(NameScope.WHOLE_NAME.markPhrase(String.join(" ", abbreviateWords(words, 0, 1))));
             for (int initialCount : List.of(1, last)) {
                 String initials =
                         String.join(" ", abbreviateWords(words, 0, last).subList(0, initialCount));

@@ -113,7 +113,10 @@ final class Phrases {
         }
         boolean isVersion6 = version.isAtLeast(MatchingVersion.V6);
         if (isVersion6) {
-            addSwappedTokens(phrase);
+            addSwappedHalves(
+                    phrase, NameEdits.findWordEnd(phrase, 0), NameEdits.findLastWordStart(phrase, phrase.length()) - 1);
+            addSwappedHalves(
+                    phrase, phrase.indexOf(NormalizedText.HARD_GAP), phrase.lastIndexOf(NormalizedText.HARD_GAP));
         }
         if (!isFuzzy) {
             return;
@@ -126,16 +129,30 @@ final class Phrases {
             FuzzySearch.forEachEditedPhrase(editScope, phrase, this::addPhrase);
         }
         if (isVersion6 && letterCount >= NameEdits.MIN_WORD_LENGTH) {
-            addPhrase(FuzzySearch.markUnspacedPhrase(phrase));
+            addPhrase(FuzzySearch.markUnspacedPhrase(phrase, /* omitsEnd= */ false));
         }
     }
 
-    /** A label often has a name of two words in the other order, without a comma. */
-    private void addSwappedTokens(String phrase) {
-        int gap = NameEdits.findWordEnd(phrase, 0);
-        if (Math.min(gap, phrase.length() - gap - 1) >= NameEdits.MIN_SHORT_WORD_LENGTH
-                && NameEdits.findWordEnd(phrase, gap + 1) == phrase.length()) {
+    /** A label often has a name of two words in the other order, without a comma. Such a name's first gap is its last. */
+    private void addSwappedHalves(String phrase, int gap, int lastGap) {
+        if (gap == lastGap
+                && NormalizedText.countLetters(phrase, 0, gap) >= NameEdits.MIN_SHORT_WORD_LENGTH
+                && NormalizedText.countLetters(phrase, gap + 1, phrase.length()) >= NameEdits.MIN_SHORT_WORD_LENGTH) {
             addVariant(phrase.substring(gap + 1) + NormalizedText.HARD_GAP + phrase.substring(0, gap));
+        }
+    }
+
+    /** A field that omits spaces may also omit those between a name and its legal forms. */
+    private void addUnspacedNames(NormalizedText name, int coreStart, BitSet ends) {
+        for (int end = ends.nextSetBit(0); end > 0 && !isTooLarge(); end = ends.nextSetBit(end + 1)) {
+            for (int start : List.of(coreStart, 0)) {
+                boolean hasTrailingForm = end > ends.nextSetBit(0);
+                if ((start < coreStart || hasTrailingForm)
+                        && name.countLetters(start) - name.countLetters(end) >= NameEdits.MIN_WORD_LENGTH) {
+                    addPhrase(FuzzySearch.markUnspacedPhrase(
+                            name.getPhrase(start, end), /* omitsEnd= */ start == coreStart));
+                }
+            }
         }
     }
 
@@ -328,6 +345,9 @@ final class Phrases {
             if (end < name.length() && name.charAt(end) == NormalizedText.HARD_GAP) {
                 break;
             }
+        }
+        if (isFuzzy && version.isAtLeast(MatchingVersion.V6)) {
+            addUnspacedNames(name, coreStart, ends);
         }
         int formEnd = ends.nextSetBit(coreEnd + 1);
         boolean isJoined = version.isAtLeast(MatchingVersion.V6)

@@ -108,6 +108,24 @@ class MatchingVersion6Test {
             fuzzy | VELMATOV, Osvin Petrovich | Osvin P. Velmatov
             fuzzy | Osvin Tarvelli | Osvin Peter Paul Tarvelli
             fuzzy | John Tarvelli | Jon Tarvelli
+            fuzzy | Velmatek Bank Ltd | VelmatekBankLtd
+            fuzzy | OOO Quorvane | OOOQuorvane
+            fuzzy | OOO Velmatek Bank Co., Ltd. | OOOVelmatekBankCo Leeds
+            tokens | Sean O'Brien | Sean P. O'Brien
+            tokens | Sa'd Tarvelli | Sa'd P. Tarvelli
+            whole_name | Marco D'Angelo | Marco P.Q. D'Angelo
+            fuzzy | Sean O'Brien | Sean Peter OBrien
+            fuzzy | Hassan al-Rashid | Hassan Ali al Rashid
+            fuzzy | Osvin Tarvelli-Morenza | Osvin Peter Tarvelli-Morenza
+            fuzzy | Jean-Pierre Dubois | Jean-Pierre Marie Dubois
+            fuzzy | Joris van Dijk | Joris Peter van Dijk
+            fuzzy | Juan Garcia Lopez | Juan Carlos Garcia Lopez
+            tokens | Anne-Marie Velmatov | Velmatov Anne-Marie
+            tokens | Quorvane Precision Machinery Manufacturing | Sheikh Quorvane Precision Machi
+            fuzzy | Imran Khan | I. Khan
+            fuzzy | Joris van Dijk | J. van Dijk
+            fuzzy | John Wang | Jon Wang
+            tokens | Osvin Tarvelli | =?utf-8?q?Osvin_P=2E_Tarvelli?=
             """)
     void matchesWhatVersion5Clears(String kind, String item, String text) {
         List<Rule> rules = List.of(createRule("rule", kind, item));
@@ -140,6 +158,10 @@ class MatchingVersion6Test {
             fuzzy | Osvin Tarvelli | Osvin Peter Paul Maria Tarvelli
             fuzzy | Osvin Tarvelli | O. Tarvelli Metals
             fuzzy | Li Osk | Li Ask
+            fuzzy | Hassan al-Rashid | Hassan Ali al-Velma
+            fuzzy | Jean-Pierre Dubois | Luc-Pierre Marie Dubois
+            fuzzy | Imran Khan | I. Khan Metals
+            fuzzy | Velmatek Bank Ltd | NorteBankLtd
             """)
     void clearsAnUnrelatedScan(String kind, String item, String text) {
         assertThat(findMatches(
@@ -221,6 +243,43 @@ class MatchingVersion6Test {
                                 .build())
                         .limit(8_000)
                         .toList());
+    }
+
+    @Test
+    void matchesCompoundNamesWithMiddleNamesOrWithoutSpaces() {
+        var random = new Random(5);
+        List<Rule> rules = new ArrayList<>();
+        List<Scan> scans = new ArrayList<>();
+        while (rules.size() < 40) {
+            String given = drawText(random, "Osvin|Jean-Pierre|Ra'd|Juan Carlos|Zoë", 1);
+            String family = drawText(random, "O'Brien|al-Rashid|van Dijk|Garcia Lopez|Tarvelli-Morenza|Kim", 1);
+            String company =
+                    drawText(random, "OOO |JSC |", 1) + family + drawText(random, " Ltd| Co., Ltd.| GmbH & Co. KG", 1);
+            rules.add(createRule("rule-" + (100 + rules.size()), "fuzzy", given + " " + family));
+            scans.add(createScanWith("fuzzy", given + drawText(random, " P. | Peter | Peter Paul ", 1) + family));
+            rules.add(createRule("rule-" + (100 + rules.size()), "fuzzy", company));
+            scans.add(createScanWith("fuzzy", company.replace(" ", "")));
+        }
+
+        List<List<String>> matches = findMatches(rules, MatchingVersion.V6, scans);
+
+        for (int index = 0; index < rules.size(); index++) {
+            assertThat(matches.get(index))
+                    .as("%s", scans.get(index))
+                    .contains(rules.get(index).id());
+        }
+    }
+
+    /** Each decoder of a multi-byte encoding replaces other bytes, so the lost ones are not guessed. */
+    @ParameterizedTest
+    @CsvSource({"GBK, 华为技术", "Big5, Şahin Öztürk"})
+    void matchesANameWhoseMultiByteDecoderReplacedAByte(String charset, String name) {
+        String misdecoded = new String(name.getBytes(UTF_8), Charset.forName(charset));
+        List<Rule> rules = List.of(createRule("rule", "tokens", name));
+        List<List<String>> matches =
+                findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", misdecoded)));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
     }
 
     /** Indexing each name with each legal form would take over four times the memory. */

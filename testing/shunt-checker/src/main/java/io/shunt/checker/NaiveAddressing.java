@@ -8,10 +8,12 @@ import java.util.stream.Stream;
 
 /** Implements "Initials" and "Forms of address" of docs/matching-specification.md. */
 final class NaiveAddressing {
-    private static final String WORD_PART = "[[A-Za-z?\\P{ASCII}]&&[^\\h]]{2}";
+    private static final String WORD_CHARACTER = "[[A-Za-z?\\P{ASCII}]&&[^\\h]]";
+    private static final String WORD_END = "##|#'#|##'".replace("#", WORD_CHARACTER);
+    private static final String WORD_START = "##|#[-'`]##".replace("#", WORD_CHARACTER);
     private static final String INITIAL = "[\\p{Ll}\\p{Lu}](?:\\h+|\\.\\h*)";
     private static final Pattern INITIALS =
-            Pattern.compile("(?<=%s)\\h+%s(?:%s)?(?=%s)".formatted(WORD_PART, INITIAL, INITIAL, WORD_PART));
+            Pattern.compile("(?<=%s)\\h+%s(?:%s)?(?=%s)".formatted(WORD_END, INITIAL, INITIAL, WORD_START));
 
     private static final Set<String> PREFIXES =
             PartyName.foldWords(List.of(WordLists.TITLES, WordLists.FURTHER_TITLES));
@@ -19,12 +21,18 @@ final class NaiveAddressing {
 
     private NaiveAddressing() {}
 
-    /** Returns a shipper or consignee, and from version 6 also its text without initials. */
+    /** Returns a shipper or consignee, and from version 6 also its text and its unfolded form without initials. */
     static Stream<String> listFieldTexts(String field, int version) {
-        String unescaped = version >= 6 ? NaiveEscapes.unescapeText(field) : "";
-        return INITIALS.matcher(unescaped).find()
-                ? Stream.of(field, INITIALS.matcher(unescaped).replaceAll(" "))
-                : Stream.of(field);
+        if (version < 6) {
+            return Stream.of(field);
+        }
+        return Stream.concat(
+                Stream.of(field),
+                Stream.of(field, NaiveEscapes.unfoldText(field))
+                        .distinct()
+                        .map(NaiveEscapes::unescapeText)
+                        .filter(INITIALS.asPredicate())
+                        .map(text -> INITIALS.matcher(text).replaceAll(" ")));
     }
 
     /** Returns {@code field}, its sections between routing markers, its text before the last, and their bare names. */

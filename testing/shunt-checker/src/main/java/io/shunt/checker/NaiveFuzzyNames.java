@@ -4,6 +4,7 @@ import io.shunt.checker.PartyPattern.Scope;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,7 +18,7 @@ final class NaiveFuzzyNames {
         PartyName.expandCoreVariants(reading)
                 .forEach(variant -> patterns.add(new PartyPattern(
                         variant, version >= 6 && variant.getLength() >= 12 ? Scope.EDITED_SHORT_WORD : Scope.EDITED)));
-        PartyName.expandCoreVariants(reading)
+        Stream.concat(PartyName.expandCoreVariants(reading), PartyName.expandCoresWithForms(reading))
                 .filter(variant -> version >= 6 && variant.getLength() >= 5)
                 .forEach(variant -> patterns.add(new PartyPattern(variant, Scope.UNSPACED)));
         List<Text> words = reading.splitAtHardGaps();
@@ -54,12 +55,15 @@ final class NaiveFuzzyNames {
     }
 
     static boolean hasSplit(Text field, Text name, int innerCount) {
-        List<String> expected = name.listTokens();
+        List<String> head = name.splitAtHardGaps().getFirst().listTokens();
+        List<String> tail = name.splitAtHardGaps().getLast().listTokens();
+        int count = head.size() + innerCount + tail.size();
         return listOrders(field)
                 .map(Text::listTokens)
-                .anyMatch(tokens -> IntStream.range(innerCount + 1, tokens.size())
-                        .anyMatch(index -> List.of(tokens.get(index - innerCount - 1), tokens.get(index))
-                                .equals(expected)));
+                .anyMatch(tokens -> IntStream.rangeClosed(count, tokens.size())
+                        .mapToObj(end -> tokens.subList(end - count, end))
+                        .anyMatch(run -> run.subList(0, head.size()).equals(head)
+                                && run.subList(count - tail.size(), count).equals(tail)));
     }
 
     private static Stream<Text> listOrders(Text field) {
@@ -163,6 +167,9 @@ final class NaiveFuzzyNames {
             if (!isParticle(words.get(cut - 1))) {
                 patterns.add(join(Scope.TOKENS, words.subList(cut, last + 1), words.subList(0, cut)));
             }
+            if (cut == 1 || !isParticle(words.get(cut - 1))) {
+                addSplitName(words.subList(0, cut), words.subList(cut, last + 1), patterns);
+            }
             for (int start : cut < last ? List.of(1, cut) : List.<Integer>of()) {
                 patterns.add(join(
                         Scope.TOKENS,
@@ -175,21 +182,41 @@ final class NaiveFuzzyNames {
             patterns.add(join(Scope.TOKENS, family, first));
             patterns.add(join(Scope.WHOLE_NAME, words.subList(1, 2), first));
         }
-        for (int count : words.getLast().getLength() >= 5 ? List.of(1, last) : List.<Integer>of()) {
+        for (int count : words.getLast().getLength() >= 2 ? List.of(1, last) : List.<Integer>of()) {
+            patterns.add(join(Scope.WHOLE_NAME, initials.subList(0, 1), words.subList(1, last + 1)));
             patterns.add(join(Scope.WHOLE_NAME, initials.subList(0, count), family));
             patterns.add(join(Scope.WHOLE_NAME, family, initials.subList(0, count)));
         }
         PartyPattern edited = join(Scope.EDITED_SHORT_WORD, words, List.of());
-        if (edited.name().getLength() >= 9
+        if (edited.name().getLength() >= 8
                 && edited.name().listTokens().stream()
                         .anyMatch(token -> token.matches("[^\\x{10000}-\\x{10FFFF}]{3,4}"))) {
             patterns.add(edited);
         }
-        if (words.getFirst().countTokens() == 1
-                && words.getLast().countTokens() == 1
-                && words.subList(1, last).stream().allMatch(word -> word.countTokens() == word.getLength())) {
-            patterns.add(join(Scope.WIDELY_SPLIT, first, family));
+        if (words.subList(1, last).stream().allMatch(word -> word.countTokens() == word.getLength())) {
+            addSplitName(first, family, patterns);
         }
+    }
+
+    /** Adds the halves around the pattern's only hard gap, and the same with each word as one token. */
+    private static void addSplitName(List<Text> head, List<Text> tail, List<PartyPattern> patterns) {
+        for (UnaryOperator<Text> spelling : List.<UnaryOperator<Text>>of(word -> word, NaiveFuzzyNames::joinTokens)) {
+            PartyPattern pattern = join(
+                    Scope.WIDELY_SPLIT,
+                    head.stream().map(spelling).toList(),
+                    tail.stream().map(spelling).toList());
+            pattern.name().hardGaps().clear();
+            pattern.name()
+                    .hardGaps()
+                    .set(head.stream().mapToInt(Text::getLength).sum());
+            patterns.add(pattern);
+        }
+    }
+
+    private static Text joinTokens(Text word) {
+        Text joined = word.slice(0, word.getLength());
+        joined.boundaries().clear(1, word.getLength());
+        return joined;
     }
 
     /** A slice that ends inside a token lacks its last boundary. */

@@ -33,6 +33,10 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     private static final Set<String> FIELD_TRAILING = addShortWords(ALL_TRAILING);
     private static final Set<String> LABEL_LEADING = foldWords(
             List.of(COMMON_FORMS, FURTHER_FORMS, KOREAN_FORMS, LEADING_FORMS, WordLists.TITLES, WordLists.SALUTATIONS));
+    private static final Set<String> FURTHER_LABEL_LEADING = Stream.of(
+                    LABEL_LEADING, foldWords(List.of(WordLists.FURTHER_TITLES)))
+            .flatMap(Set::stream)
+            .collect(Collectors.toUnmodifiableSet());
     private static final Set<String> TITLES = foldWords(List.of(WordLists.TITLES));
     private static final Set<String> SUFFIXES = foldWords(List.of(WordLists.SUFFIXES));
 
@@ -67,13 +71,10 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
 
     static Stream<Text> expandVariants(Text reading, int version) {
         Stream<Text> swappedCores = expandCoreVariants(reading)
-                .filter(core -> version >= 6
-                        && core.countTokens() == 2
-                        && core.listTokens().stream().allMatch(token -> token.length() >= 3))
-                .map(core -> {
-                    int cut = core.boundaries().nextSetBit(1);
-                    return core.slice(cut, core.getLength()).joinWithComma(core.slice(0, cut));
-                });
+                .filter(_ -> version >= 6)
+                .flatMap(core -> Stream.of(core.splitIntoTokens(), core.splitAtHardGaps()))
+                .filter(halves -> halves.size() == 2 && halves.stream().allMatch(half -> half.getLength() >= 3))
+                .map(halves -> halves.getLast().joinWithComma(halves.getFirst()));
         return Stream.concat(
                 locateAllForms(reading).flatMap(name -> name.listVariants(version).stream()), swappedCores);
     }
@@ -85,6 +86,13 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
             addPersonalVariants(core, variants);
             return variants.stream();
         });
+    }
+
+    /** Returns each core with all or none of its leading forms, up to each possible end. */
+    static Stream<Text> expandCoresWithForms(Text reading) {
+        return locateAllForms(reading)
+                .flatMap(name -> name.ends.stream()
+                        .flatMap(end -> Stream.of(reading.slice(0, end), reading.slice(name.starts.last(), end))));
     }
 
     private static Stream<PartyName> locateAllForms(Text reading) {
@@ -129,9 +137,9 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                                         .contains(start + name.getLength()));
     }
 
-    static boolean isTruncation(Text field, Text longName, boolean mustEndInsideWord) {
+    static boolean isTruncation(Text field, Text longName, boolean mustEndInsideWord, int version) {
         return field.characters().contains(longName.characters().substring(0, MIN_TRUNCATED_LENGTH))
-                && findStarts(field, LABEL_LEADING, field.getLength()).stream()
+                && findStarts(field, version >= 6 ? FURTHER_LABEL_LEADING : LABEL_LEADING, field.getLength()).stream()
                         .anyMatch(start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH
                                 && field.isStartOf(longName, start)
                                 && !(mustEndInsideWord && longName.boundaries().get(field.getLength() - start)));

@@ -178,11 +178,14 @@ record Text(
         return splitAt(hardGaps);
     }
 
-    List<String> listTokens() {
+    List<Text> splitIntoTokens() {
         return splitAt(boundaries).stream()
-                .map(Text::characters)
-                .filter(token -> !token.isEmpty())
+                .filter(token -> token.getLength() > 0)
                 .toList();
+    }
+
+    List<String> listTokens() {
+        return splitIntoTokens().stream().map(Text::characters).toList();
     }
 
     private List<Text> splitAt(BitSet offsets) {
