@@ -21,3 +21,6 @@ and a lost byte has 64 choices, so it needs a new kind of lattice pattern with a
 Listed names that clear under `fuzzy` without their spaces fell from 3,030 to 0. The index grew by 0.7%, and under `fuzzy` by 9.5% (9.4 to 10.3 MB). A row's time did not rise in one run on a loaded machine (7.1 to 6.2 µs).
 Split names that share the tokens at their cut, such as `Mohammed` and `al`, share a key. A list of many such names was not timed.
 Version 5 has the same index size and the same matches on 27,390 altered names under `fuzzy`.
+
+The new phrases took `MatchCostTest`'s short Cyrillic field from 1.03 to 1.13 million steps, past its bound. `LatticeIndex` selected every phrase that starts with an initial,
+so it now indexes the word after the initial: 0.88 million.

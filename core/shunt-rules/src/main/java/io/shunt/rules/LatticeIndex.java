@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Selects the phrases that a {@link Lattice} may match, by the first letters of their first token. It is an implicit trie: a sorted
- * array whose entries are a flag for an editable token, the codes of those letters, and the phrase's index. Thread-safe.
+ * Selects the phrases that a {@link Lattice} may match, by the first letters of their first token after any initial. It is an
+ * implicit trie: a sorted array whose entries are a flag for an editable token, the codes of those letters, and the phrase's index. Thread-safe.
  */
 final class LatticeIndex {
     private static final int PREFIX_LENGTH = 6;
@@ -41,6 +41,11 @@ final class LatticeIndex {
         while (NormalizedText.isGap(phrases.charAt(start))) {
             start++;
         }
+        NameScope scope = NameScope.of(phrases.charAt(markerStart));
+        // An initial selects little. The word after its hard gap starts at a token of the lattice too.
+        if (!scope.hasOwnKey() && start + 2 < end && phrases.charAt(start + 1) == NormalizedText.HARD_GAP) {
+            start += 2;
+        }
         long prefix = 0;
         int length = 0;
         for (;
@@ -48,7 +53,7 @@ final class LatticeIndex {
                 length++) {
             prefix |= (long) getCode(phrases.charAt(start + length)) << getShift(length);
         }
-        boolean isEditable = length >= NameScope.of(phrases.charAt(markerStart)).getMinEditedLength();
+        boolean isEditable = length >= scope.getMinEditedLength();
         return (isEditable ? Long.MIN_VALUE : 0) | prefix | phraseIndex;
     }
 

@@ -297,7 +297,8 @@ class DoubtfulScansTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             TOKENS | Jürgen Müller-Söhne | M?ller-S?hne Jr., Dr. J?rgen | true
-            TOKENS | Jürgen Müller-Söhne | M?ller-S?hne J?rgen | false
+            TOKENS | Jürgen Müller-Söhne | M?ller-S?hne J?rgen | true
+            TOKENS | Jürgen Müller Söhne | M?ller S?hne J?rgen | false
             TOKENS | Müller Söhne Zubehör und Industrieanlagen | M?ller S?hne Zubeh?r und Indust... | true
             TOKENS | Müller Söhne Zubehör und Industrieanlagen | M?ller S?hne Zubeh?r und Importe | false
             TOKENS | Müller Söhne Zubehör | M?ler S?hne Zubeh?r | false
