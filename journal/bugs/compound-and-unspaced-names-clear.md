@@ -15,6 +15,9 @@
 **Open.** UTF-8 that was read as GBK or Big5 with a replaced byte still clears, as with Shift JIS. No fix was tried: decoders differ in how many bytes one U+FFFD replaces,
 and a lost byte has 64 choices, so it needs a new kind of lattice pattern with a measured cost. It has an expected-failure test.
 
+Five further leads of that tester have expected-failure tests, and no fix was tried: an item's middle initial, a further title after its comma, an initial after a field's comma under `whole_name`, `PI-965` and `PI 965/966`.
+In 2 of 20 further random seeds, the engine matched a field of titles, legal forms and `&` that the checker cleared, such as `& M/s & Co., Osvin` for the fuzzy `Dr. Osvin`. It did so before this fix too.
+
 **Tests.** `MatchingVersion6Test`, in the engine and the checker.
 
 **Cost.** With OFAC's 9,130 names as rules, the same unrelated names match as before under each `match` (18,736 companies, 1,627 people). These are mostly Western, so they say little about the two lower minimums.

@@ -282,6 +282,21 @@ class MatchingVersion6Test {
         KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            tokens | Osvin P. Tarvelli | Osvin Tarvelli
+            tokens | TARVELLI, Sheikh Osvin | Osvin Tarvelli
+            whole_name | Osvin Tarvelli | Tarvelli, Osvin P.
+            missing | un_number | PI-965
+            missing | un_number | PI 965/966
+            """)
+    void matchesFurtherInitialsTitlesAndPackingInstructions(String kind, String item, String text) {
+        List<Rule> rules = List.of(createRule("rule", kind, item));
+        List<List<String>> matches = findMatches(rules, MatchingVersion.V6, List.of(createScanWith(kind, text)));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+    }
+
     /** Indexing each name with each legal form would take over four times the memory. */
     @Test
     void matchesANameThatIsJoinedToAnotherLegalForm() {
