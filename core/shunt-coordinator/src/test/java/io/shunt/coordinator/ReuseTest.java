@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
+import io.shunt.api.Scan;
 import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
@@ -169,6 +170,37 @@ class ReuseTest {
 
         assertThat(List.of(scoredRowCount, joinedRowCount)).containsOnly(0);
         assertThat(cluster.deltaReadCount).isEqualTo(1);
+    }
+
+    /** The coordinator's rebase of such a row could outlast every sweep. */
+    @Test
+    void joinsOnlyACostlyRowAgainAfterASmallChange() {
+        var partyRule = new Rule(
+                "party",
+                Action.BLOCK,
+                "",
+                Conditions.builder().party("Velmatek").build());
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.furtherRules = version -> version == 2 ? List.of(partyRule) : List.of());
+        List<EncodedScan> costlyScans =
+                List.of(EncodedScan.of(Scan.builder("intake-0", "costly", TestCluster.NOW, "costly")
+                        .shipper("Ã¶&amp;├╢ bra? Р°, ".repeat(100))
+                        .weightG(1_000L)
+                        .build()));
+        List<EncodedScan> scans =
+                Stream.concat(SCANS.stream(), costlyScans.stream()).toList();
+        cluster.storeEverywhere(costlyScans);
+        assertExactResult(cluster.await(cluster.screen(costlyScans, 5_000)), costlyScans, 1);
+        screenAll();
+        cluster.activeVersion = 2;
+
+        ResultSummary first = assertExactResult(cluster.await(cluster.sweep(5_000)), scans, 2);
+        ResultSummary second = assertExactResult(cluster.await(cluster.sweep(5_000)), scans, 2);
+
+        assertThat(first.getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
+        assertThat(second.getTrace().getReuse().getCachedRowCount()).isEqualTo(scans.size());
+        assertThat(scoredRowCount).isZero();
     }
 
     /** The second call of each sweep has a newer pin, and the delta is too large for a rebase. */

@@ -562,6 +562,7 @@ final class TestCluster {
                         ? new FilteredScanSource(
                                 worker,
                                 new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0),
+                                new SimulatedBackgroundExecutor(worker.node.getLoop(), () -> 0),
                                 worker.node.getLoop().random())
                         : null,
                 intake ? null : worker);

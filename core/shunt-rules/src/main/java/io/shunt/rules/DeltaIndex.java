@@ -235,16 +235,16 @@ public final class DeltaIndex {
 
     public List<Form> findForms(ScanFields scan, int[] scores) {
         List<Form> matchingForms = new ArrayList<>();
-        var _ = collectForms(scan, scores, matchingForms);
+        var _ = collectForms(scan, scores, StepCounter.UNLIMITED, matchingForms);
         return matchingForms;
     }
 
     /** Returns the scores for which the same forms match. */
-    private ScoreRanges collectForms(ScanFields scan, int[] scores, List<Form> matchingForms) {
+    private ScoreRanges collectForms(ScanFields scan, int[] scores, StepCounter steps, List<Form> matchingForms) {
         ScoreRanges ranges = ScoreRanges.UNBOUNDED;
         for (RuleIndex index : indexes) {
             ranges = ranges.intersect(index.forEachBaseMatch(
-                    scan, scores, position -> matchingForms.add(forms.get(Integer.parseInt(position)))));
+                    scan, scores, steps, position -> matchingForms.add(forms.get(Integer.parseInt(position)))));
         }
         return ranges;
     }
@@ -259,12 +259,13 @@ public final class DeltaIndex {
             int[] scores,
             ScorerSet onDemandScorers,
             long fromVersion,
-            long toVersion) {
-        ScorerDemand demand = translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion);
+            long toVersion,
+            StepCounter steps) {
+        ScorerDemand demand = translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion, steps);
         if (!demand.scorers().equals(match.demand().scorers())) {
             return null;
         }
-        return translateMatch(match, scan, demand.maskScores(scores, onDemandScorers), fromVersion, toVersion)
+        return translateMatch(match, scan, demand.maskScores(scores, onDemandScorers), fromVersion, toVersion, steps)
                 .withDemand(demand);
     }
 
@@ -275,15 +276,16 @@ public final class DeltaIndex {
             int[] maskedScores,
             ScorerSet onDemandScorers,
             long fromVersion,
-            long toVersion) {
-        return translateMatch(match, scan, maskedScores, fromVersion, toVersion)
-                .withDemand(translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion));
+            long toVersion,
+            StepCounter steps) {
+        return translateMatch(match, scan, maskedScores, fromVersion, toVersion, steps)
+                .withDemand(translateDemand(match.demand(), scan, onDemandScorers, fromVersion, toVersion, steps));
     }
 
     private CountedMatch translateMatch(
-            CountedMatch match, ScanFields scan, int[] scores, long fromVersion, long toVersion) {
+            CountedMatch match, ScanFields scan, int[] scores, long fromVersion, long toVersion, StepCounter steps) {
         List<Form> matchingForms = new ArrayList<>();
-        ScoreRanges formRanges = collectForms(scan, scores, matchingForms);
+        ScoreRanges formRanges = collectForms(scan, scores, steps, matchingForms);
         return (matchingForms.isEmpty() ? match : match.translate(matchingForms, fromVersion, toVersion))
                 .withScoreRanges(
                         match.scoreRanges() == null ? null : match.scoreRanges().intersect(formRanges));
@@ -301,9 +303,19 @@ public final class DeltaIndex {
     /** Returns the demand under {@code toVersion} of a scan that has {@code demand} under {@code fromVersion}. */
     public ScorerDemand translateDemand(
             ScorerDemand demand, ScanFields scan, ScorerSet onDemandScorers, long fromVersion, long toVersion) {
+        return translateDemand(demand, scan, onDemandScorers, fromVersion, toVersion, StepCounter.UNLIMITED);
+    }
+
+    private ScorerDemand translateDemand(
+            ScorerDemand demand,
+            ScanFields scan,
+            ScorerSet onDemandScorers,
+            long fromVersion,
+            long toVersion,
+            StepCounter steps) {
         ScorerDemand newDemand = demand;
         for (RuleIndex index : indexes) {
-            for (RuleIndex.ScoreTest test : index.findScoreTests(scan, onDemandScorers, StepCounter.UNLIMITED)) {
+            for (RuleIndex.ScoreTest test : index.findScoreTests(scan, onDemandScorers, steps)) {
                 Form form = forms.get(Integer.parseInt(test.ruleId()));
                 int change = (form.isIn(toVersion) ? 1 : 0) - (form.isIn(fromVersion) ? 1 : 0);
                 newDemand = newDemand.addRules(test.scorerIndex(), change);

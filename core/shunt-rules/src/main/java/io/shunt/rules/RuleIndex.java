@@ -257,8 +257,8 @@ public final class RuleIndex implements RowMatcher {
     }
 
     /** Passes the id of each matching rule of the base segment, deleted or not and of either mode. Returns the scores for which those are the same. */
-    ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, Consumer<String> action) {
-        ScanFeatures features = loadFeatures(scan, scores, StepCounter.UNLIMITED);
+    ScoreRanges forEachBaseMatch(ScanFields scan, int[] scores, StepCounter steps, Consumer<String> action) {
+        ScanFeatures features = loadFeatures(scan, scores, steps);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
             if (base.rules.matches(ordinals.get(index), features)) {

@@ -11,20 +11,26 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads pages and applies a sweep's {@code where} to them. A {@code where} with text conditions or long lists can take
- * milliseconds to compile or to apply, so it runs in the background, where it delays no write. Only the event loop calls
- * this class.
+ * milliseconds to compile or to apply, so it runs in the background, where it delays no write. A page with a
+ * costly row moves to a second executor, which caches that row's result, so other pages do not wait for it. Only the event
+ * loop calls this class.
  */
 public final class FilteredScanSource {
     /** Bounds the pages that wait in memory for the executor. */
     static final int MAX_BACKGROUND_READ_COUNT = 4;
+
+    /** Bounds the pages and compiled filters that wait for costly rows. A cancelled read ends after its current row. */
+    private static final int MAX_COSTLY_READ_COUNT = 2;
 
     /** Bounds the heap that the filters of unfinished lists hold. */
     static final int MAX_WHERE_ID_COUNT = 8;
@@ -44,24 +50,25 @@ public final class FilteredScanSource {
     private record Read(
             Task request, @Nullable ByteString namedWhere, BooleanSupplier isCancelled, PageConsumer onPage) {}
 
-    private record FilteredPage(ScanPage page, ByteString where) {}
-
     private final ScanSource source;
     private final BackgroundExecutor executor;
+    private final BackgroundExecutor costlyExecutor;
     private final PageFilter inlineFilter = new PageFilter();
     private final PageFilter backgroundFilter = new PageFilter();
-    private final Queue<Read> waitingReads = new ArrayDeque<>();
+    private final CostlyFilterResults costlyResults = new CostlyFilterResults();
+    private final Lane ordinaryLane = new Lane(MAX_BACKGROUND_READ_COUNT);
+    private final Lane costlyLane = new Lane(MAX_COSTLY_READ_COUNT);
     private final RandomGenerator random;
 
     /** In order of last use. The ids are random, so none from before a restart names another filter. */
     private final SequencedMap<Long, ByteString> whereById = new LinkedHashMap<>();
 
-    private int backgroundReadCount;
-
-    public FilteredScanSource(ScanSource source, BackgroundExecutor executor, RandomGenerator random) {
+    public FilteredScanSource(
+            ScanSource source, BackgroundExecutor executor, BackgroundExecutor costlyExecutor, RandomGenerator random) {
         this.random = random;
         this.source = source;
         this.executor = executor;
+        this.costlyExecutor = costlyExecutor;
     }
 
     /** Like {@link ScanSource#read}, but {@code onPage} may never run once {@code isCancelled} holds. */
@@ -80,8 +87,7 @@ public final class FilteredScanSource {
                 && where.getSerializedSize() <= MAX_INLINE_WHERE_BYTES) {
             source.read(request.getRange(), page -> filterInline(new Read(request, null, isCancelled, onPage), page));
         } else {
-            waitingReads.add(new Read(request, namedWhere, isCancelled, onPage));
-            startBackgroundReads();
+            ordinaryLane.addRead(new Read(request, namedWhere, isCancelled, onPage));
         }
     }
 
@@ -93,72 +99,101 @@ public final class FilteredScanSource {
         if (filtered != null) {
             read.onPage().accept(filtered, page.getSerializedSize());
         } else {
-            waitingReads.add(read);
-            startBackgroundReads();
+            ordinaryLane.addRead(read);
         }
     }
 
     private long sumNamedWhereBytes() {
-        return waitingReads.stream()
+        return Stream.concat(ordinaryLane.waitingReads.stream(), costlyLane.waitingReads.stream())
                 .mapToLong(read ->
                         read.namedWhere() == null ? 0 : read.namedWhere().size())
                 .sum();
     }
 
-    private void startBackgroundReads() {
-        waitingReads.removeIf(read -> read.isCancelled().getAsBoolean());
-        while (backgroundReadCount < MAX_BACKGROUND_READ_COUNT && !waitingReads.isEmpty()) {
-            backgroundReadCount++;
-            Read read = waitingReads.remove();
-            source.read(read.request().getRange(), page -> filterInBackground(read, page));
-        }
-    }
-
-    private void filterInBackground(Read read, ScanPage page) {
-        executor.submit(
-                () -> {
-                    ByteString where = read.namedWhere() != null
-                            ? read.namedWhere()
-                            : read.request().getWhere().toByteString();
-                    return new FilteredPage(
-                            PageFilter.applyPredicate(page, backgroundFilter.getPredicate(where)), where);
-                },
-                filtered -> finishRead(read, addWhereId(read.request(), filtered), page.getSerializedSize()),
-                failure -> {
-                    boolean isTooLarge = PageFilter.isSizeError(failure);
-                    if (!isTooLarge) {
-                        LOG.error(
-                                "Filtering a page of group_id={} failed",
-                                read.request().getRange().getGroupId(),
-                                failure);
-                    }
-                    finishRead(
-                            read,
-                            ScanPage.newBuilder()
-                                    .setStatus(
-                                            isTooLarge ? ScanPage.Status.FILTER_TOO_LARGE : ScanPage.Status.UNAVAILABLE)
-                                    .build(),
-                            0);
-                });
+    /** Runs on {@link #executor}. */
+    private PageSelection startSelection(Read read, ScanPage page) {
+        ByteString where = read.namedWhere() != null
+                ? read.namedWhere()
+                : read.request().getWhere().toByteString();
+        return new PageSelection(page, where, backgroundFilter.getPredicate(where), costlyResults).testCheapRows();
     }
 
     /** Lets the next page of a list do without its {@code where}, which can be as large as the page. */
-    private ScanPage addWhereId(Task request, FilteredPage filtered) {
+    private ScanPage addWhereId(Task request, ScanPage page, ByteString where) {
         whereById.remove(request.getWhereId());
-        if (filtered.page().getStatus() != ScanPage.Status.PARTIAL) {
-            return filtered.page();
+        if (page.getStatus() != ScanPage.Status.PARTIAL) {
+            return page;
         }
         long whereId = random.nextLong(1, Long.MAX_VALUE);
-        whereById.putLast(whereId, filtered.where());
+        whereById.putLast(whereId, where);
         if (whereById.size() > MAX_WHERE_ID_COUNT) {
             whereById.pollFirstEntry();
         }
-        return filtered.page().toBuilder().setWhereId(whereId).build();
+        return page.toBuilder().setWhereId(whereId).build();
     }
 
-    private void finishRead(Read read, ScanPage page, int retainedBytes) {
-        backgroundReadCount--;
-        startBackgroundReads();
-        read.onPage().accept(page, retainedBytes);
+    /** A queue of reads, of which at most {@code maxRunningCount} hold a page. */
+    private final class Lane {
+        private final Queue<Read> waitingReads = new ArrayDeque<>();
+        private final int maxRunningCount;
+        private int runningCount;
+
+        Lane(int maxRunningCount) {
+            this.maxRunningCount = maxRunningCount;
+        }
+
+        void addRead(Read read) {
+            waitingReads.add(read);
+            startReads();
+        }
+
+        private void startReads() {
+            waitingReads.removeIf(read -> read.isCancelled().getAsBoolean());
+            while (runningCount < maxRunningCount && !waitingReads.isEmpty()) {
+                runningCount++;
+                Read read = waitingReads.remove();
+                source.read(
+                        read.request().getRange(),
+                        page -> submitStep(executor, read, () -> startSelection(read, page)));
+            }
+        }
+
+        private void submitStep(BackgroundExecutor stepExecutor, Read read, Callable<PageSelection> step) {
+            stepExecutor.submit(step, selection -> continueRead(read, selection), failure -> failRead(read, failure));
+        }
+
+        private void continueRead(Read read, PageSelection selection) {
+            if (selection.isFinished()) {
+                ScanPage page = addWhereId(read.request(), selection.buildPage(), selection.getWhere());
+                releaseSlot();
+                read.onPage().accept(page, selection.getPageBytes());
+            } else if (read.isCancelled().getAsBoolean()) {
+                releaseSlot();
+            } else if (equals(costlyLane)) {
+                submitStep(costlyExecutor, read, selection::testCostlyRow);
+            } else {
+                // The page is read again in its turn, so that waiting pages stay bounded.
+                costlyLane.addRead(read);
+                releaseSlot();
+            }
+        }
+
+        private void failRead(Read read, Exception failure) {
+            boolean isTooLarge = PageFilter.isSizeError(failure);
+            if (!isTooLarge) {
+                LOG.error(
+                        "Filtering a page of group_id={} failed",
+                        read.request().getRange().getGroupId(),
+                        failure);
+            }
+            releaseSlot();
+            ScanPage.Status status = isTooLarge ? ScanPage.Status.FILTER_TOO_LARGE : ScanPage.Status.UNAVAILABLE;
+            read.onPage().accept(ScanPage.newBuilder().setStatus(status).build(), 0);
+        }
+
+        private void releaseSlot() {
+            runningCount--;
+            startReads();
+        }
     }
 }

@@ -56,7 +56,7 @@ public final class PageFilter {
     /** Like {@link #filterPage}, for an event loop. Returns null if all rows together exceed one {@link StepBudget}. */
     @Nullable
     ScanPage tryFilterPage(ScanPage page, ConditionsRecord where) {
-        var filter = (ScanFilter) getPredicate(where);
+        ScanFilter filter = getPredicate(where);
         var budget = new StepBudget();
         try {
             return applyPredicate(page, scan -> filter.test(scan, budget));
@@ -73,7 +73,7 @@ public final class PageFilter {
         return applyPredicate(page, getPredicate(where));
     }
 
-    static ScanPage applyPredicate(ScanPage page, Predicate<ScanFields> predicate) {
+    private static ScanPage applyPredicate(ScanPage page, Predicate<ScanFields> predicate) {
         var parser = new ScanParser();
         return page.toBuilder()
                 .clearRows()
@@ -83,13 +83,13 @@ public final class PageFilter {
                 .build();
     }
 
-    Predicate<ScanFields> getPredicate(ConditionsRecord where) {
+    ScanFilter getPredicate(ConditionsRecord where) {
         return getPredicate(where.toByteString());
     }
 
     /** Throws {@link ShuntException} past {@link Limits#MAX_COMPILED_FILTER_BYTES}. */
-    Predicate<ScanFields> getPredicate(ByteString encodedWhere) {
-        return getOrCompile(new Key(encodedWhere, null), () -> {
+    ScanFilter getPredicate(ByteString encodedWhere) {
+        return (ScanFilter) getOrCompile(new Key(encodedWhere, null), () -> {
                     ConditionsRecord where = CatalogCodec.parse(ConditionsRecord.parser(), encodedWhere);
                     ScanFilter filter = ScanFilter.compile(
                             RuleCodec.decode(where),

@@ -9,15 +9,16 @@ import io.shunt.protocol.codec.RowKeySet;
 import io.shunt.protocol.codec.ScanColumns;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.KeyedScan;
 import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.SliceReply;
 import io.shunt.protocol.wire.SliceRequest;
 import io.shunt.rules.ColumnFilter;
+import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
@@ -27,13 +28,15 @@ final class SliceCollector implements SliceSource.RowVisitor {
     private final PageFilter filterCache =
             new PageFilter(Limits.MAX_RUNNING_RECALL_JOBS * 2 * PageFilter.MAX_HEAP_BYTES);
 
+    private final CostlyFilterResults costlyResults = new CostlyFilterResults();
     private final RowKeyList keys = new RowKeyList();
     private final RowKeySet listedKeys = new RowKeySet();
     private final List<KeyedScan> listedRows = new ArrayList<>();
 
     private SliceRequest request = SliceRequest.getDefaultInstance();
     private PageFilter.@Nullable Entry filter;
-    private @Nullable Predicate<ScanFields> where;
+    private @Nullable ScanFilter where;
+    private ByteString whereDigest = ByteString.EMPTY;
     private int listedBytes;
 
     void startSlice(SliceRequest newRequest) {
@@ -42,6 +45,7 @@ final class SliceCollector implements SliceSource.RowVisitor {
                 ? filterCache.getCandidateFilter(request.getDelta(), request.getScorerNamesList())
                 : null;
         where = request.hasWhere() ? filterCache.getPredicate(request.getWhere()) : null;
+        whereDigest = Sha256.hash(request.getWhere().toByteString());
         keys.clear();
         listedKeys.clear();
         listedRows.clear();
@@ -73,9 +77,18 @@ final class SliceCollector implements SliceSource.RowVisitor {
         return parser.locateFields(UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength));
     }
 
+    private boolean passesWhere(byte[] bytes, int payloadOffset, int payloadLength) {
+        return where == null
+                || costlyResults.testRow(
+                        where,
+                        whereDigest,
+                        UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength),
+                        parser);
+    }
+
     @Override
     public void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength) {
-        if (isFull() || (where != null && !where.test(locateFields(bytes, payloadOffset, payloadLength)))) {
+        if (isFull() || !passesWhere(bytes, payloadOffset, payloadLength)) {
             return;
         }
         keys.append(keyHigh, keyLow);

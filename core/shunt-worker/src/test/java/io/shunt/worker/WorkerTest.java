@@ -77,6 +77,7 @@ class WorkerTest {
                 new FilteredScanSource(
                         (_, onPage) -> onPage.accept(createPage()),
                         new SimulatedBackgroundExecutor(node.getLoop(), () -> 0),
+                        new SimulatedBackgroundExecutor(node.getLoop(), () -> 0),
                         node.getLoop().random()),
                 null);
         node.start(worker);

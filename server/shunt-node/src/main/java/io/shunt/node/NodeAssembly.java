@@ -243,6 +243,7 @@ public final class NodeAssembly implements Component {
                 new FilteredScanSource(
                         replica,
                         resources.createExecutor("scan-filter"),
+                        resources.createExecutor("scan-filter-costly"),
                         context.loop().random()),
                 null);
         worker.setSliceReader(new SliceReader(

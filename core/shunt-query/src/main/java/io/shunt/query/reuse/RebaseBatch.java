@@ -3,6 +3,8 @@ package io.shunt.query.reuse;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.StepBudget;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Cancellable;
@@ -13,6 +15,7 @@ import io.shunt.query.reuse.RowResult.VersionedMatch;
 import io.shunt.rules.DeltaIndex;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one event of one pipeline whose cached verdicts one delta brings to the pipeline's version, off the event loop. */
 final class RebaseBatch<R> {
@@ -93,14 +96,7 @@ final class RebaseBatch<R> {
             costFactorSum += scan.getCostFactor();
             int[] scores = cachedResults.get(rowIndex).scores();
             VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
-            DeltaIndex.CountedMatch match = loaded.index()
-                    .rebaseMatch(
-                            verdict.match(),
-                            scan,
-                            scores,
-                            target.onDemandScorers(),
-                            verdict.snapshot().ruleVersion(),
-                            target.ruleVersion());
+            DeltaIndex.CountedMatch match = tryRebaseMatch(loaded.index(), verdict, scan, scores);
             // A truncated list of shadow rules would stay so in the cache, even once few of them are left.
             boolean needsJoin = match == null || match.match().isShadowTruncated();
             results.add(
@@ -108,6 +104,26 @@ final class RebaseBatch<R> {
         }
         reuse.deltaService.burnJoinCost(costFactorSum * delta.getCatalogShare());
         return results;
+    }
+
+    /**
+     * Returns null if a worker must join the row again. That includes a row that exceeds a {@link StepBudget}: its rebase could
+     * outlast every sweep, whereas a worker shares such a join among queries and caches its result.
+     */
+    private DeltaIndex.@Nullable CountedMatch tryRebaseMatch(
+            DeltaIndex index, VersionedMatch verdict, ScanFields scan, int[] scores) {
+        try {
+            return index.rebaseMatch(
+                    verdict.match(),
+                    scan,
+                    scores,
+                    target.onDemandScorers(),
+                    verdict.snapshot().ruleVersion(),
+                    target.ruleVersion(),
+                    new StepBudget());
+        } catch (StepCounter.AbortException _) {
+            return null;
+        }
     }
 
     private void commitResults(List<RowResult> results) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.pipeline.Row;
@@ -143,6 +144,13 @@ public final class VerdictRebaser {
         /** The share of the catalog with which the rows of each version are joined. */
         private final Map<Long, Double> shareByVersion = new HashMap<>();
 
+        /** A single row with damaged text can take longer than the rest of its query. */
+        private final StepCounter abortIfAbandoned = _ -> {
+            if (isAbandoned()) {
+                throw new StepCounter.AbortException();
+            }
+        };
+
         private long deltaBytes;
 
         // The next row to test.
@@ -227,9 +235,15 @@ public final class VerdictRebaser {
                     cohort.getVersion(), version -> delta.computeCatalogShare(version, target.ruleVersion()));
         }
 
+        private boolean isAbandoned() {
+            return !equals(runningPass) || pipeline.isClosed();
+        }
+
         private List<Change> findChangesUnlessAbandoned(DeltaService.Delta delta) {
             try {
                 return findChanges(delta);
+            } catch (StepCounter.AbortException _) {
+                return List.of();
             } catch (IllegalStateException e) {
                 if (!pipeline.isClosed()) {
                     throw e;
@@ -244,10 +258,7 @@ public final class VerdictRebaser {
             List<Change> changes = new ArrayList<>();
             var parser = new ScanParser();
             int batchSize = 0;
-            while (cohortIndex < staleCohorts.size()
-                    && batchSize < MAX_BATCH_SIZE
-                    && equals(runningPass)
-                    && !pipeline.isClosed()) {
+            while (cohortIndex < staleCohorts.size() && batchSize < MAX_BATCH_SIZE && !isAbandoned()) {
                 Cohort cohort = staleCohorts.get(cohortIndex);
                 double costFactorSum = 0;
                 while (position < cohort.rowCount && batchSize < MAX_BATCH_SIZE) {
@@ -284,11 +295,12 @@ public final class VerdictRebaser {
                 DeltaIndex index, Row row, DeltaIndex.CountedMatch match, ScanFields scan, long fromVersion) {
             ScorerSet onDemandScorers = target.onDemandScorers();
             if (row.visibleScorers == null) {
-                return index.rebaseMatch(match, scan, row.scores, onDemandScorers, fromVersion, target.ruleVersion());
+                return index.rebaseMatch(
+                        match, scan, row.scores, onDemandScorers, fromVersion, target.ruleVersion(), abortIfAbandoned);
             }
             int[] maskedScores = onDemandScorers.minus(row.visibleScorers).maskScores(row.scores);
             return index.rebaseMaskedMatch(
-                    match, scan, maskedScores, onDemandScorers, fromVersion, target.ruleVersion());
+                    match, scan, maskedScores, onDemandScorers, fromVersion, target.ruleVersion(), abortIfAbandoned);
         }
 
         private void commitChanges(List<Change> changes, DeltaService.Delta delta) {
