@@ -565,6 +565,16 @@ class CatalogRecoveryTest {
         assertThat(importRule()).isGreaterThan(RECOVERED_VERSION);
     }
 
+    /** Those records may be on old disks, and the silent intake node may know of an increase. */
+    @Test
+    void forcedRecoveryLeavesTheRetentionUnconfirmedDespiteAMajorityOfRecords() {
+        loseCatalog(List.of("intake-0"));
+
+        cluster.forceRecovery(NEW_GRANT);
+
+        assertThat(pinTopology().getIsRetentionUnconfirmed()).isTrue();
+    }
+
     @Test
     void restoreThatLacksAFloorIsRefusedAtItsFirstPage() throws IOException {
         cluster.witnessStoreById.clear();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ChangeSettings;
 import io.shunt.protocol.wire.ClusterState;
@@ -71,6 +72,20 @@ class RetentionReportsTest {
 
         runRound(createReport(0, 0), createReport(0, 3_600_000), createReport(0, 0));
         assertThat(state.getIsRetentionUnconfirmed()).isFalse();
+    }
+
+    @Test
+    void recoveryWithTheLongerRetentionRestoresTheBoundOfTheLostIncrease() {
+        ClusterState.Builder recovered = state.toBuilder().setRetentionMillis(3_600_000);
+        RetentionIncreases.markUnconfirmed(recovered);
+        state = recovered.build();
+        RetentionReport report = createReport(9_500_000, 3_600_000).toBuilder()
+                .setShortestRetentionMillis(20_000)
+                .build();
+
+        runRound(report, report, report);
+
+        assertThat(computeExpiredBeforeMillis()).isEqualTo(9_500_000);
     }
 
     @ParameterizedTest

@@ -52,7 +52,7 @@ public final class RetentionIncreases {
         long shortestRetentionMillis = increase.getShortestRetentionMillis();
         for (RetentionReport report : reports) {
             expiredBeforeMillis = Math.max(expiredBeforeMillis, report.getPurgedBeforeMillis());
-            shortestRetentionMillis = selectShorter(shortestRetentionMillis, report.getRecordedRetentionMillis());
+            shortestRetentionMillis = selectShorter(shortestRetentionMillis, report.getShortestRetentionMillis());
         }
         return RetentionIncrease.newBuilder()
                 .setExpiredBeforeMillis(expiredBeforeMillis)
@@ -60,8 +60,10 @@ public final class RetentionIncreases {
                 .build();
     }
 
-    /** {@code optionalMillis} is 0 if it is absent. */
-    private static long selectShorter(long millis, long optionalMillis) {
-        return optionalMillis == 0 ? millis : Math.min(millis, optionalMillis);
+    /** Returns the shorter of two retentions, each of which is 0 if it is absent. */
+    public static long selectShorter(long firstMillis, long secondMillis) {
+        return firstMillis == 0 || secondMillis == 0
+                ? Math.max(firstMillis, secondMillis)
+                : Math.min(firstMillis, secondMillis);
     }
 }

@@ -490,7 +490,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                         : null;
         if (report != null) {
             health.setRetention(report.setTopologyEpoch(state.getEpoch())
-                    .setRecordedRetentionMillis(store.state.getRetentionMillis()));
+                    .setRecordedRetentionMillis(store.state.getRetentionMillis())
+                    .setShortestRetentionMillis(store.state.getShortestRetentionMillis()));
         }
         long rowCount = store.state.getGroupIds().stream()
                 .mapToLong(store.index::getRowCount)

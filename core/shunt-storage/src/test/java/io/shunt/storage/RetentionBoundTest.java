@@ -115,6 +115,8 @@ class RetentionBoundTest {
         assertThat(cluster.readUnexpiredRows(0).keys).hasSameElementsAs(keys);
         assertThat(cluster.get(0).replica.describeHealth().getRetention().getRecordedRetentionMillis())
                 .isEqualTo(LONG_RETENTION.toMillis());
+        assertThat(cluster.get(0).replica.describeHealth().getRetention().getShortestRetentionMillis())
+                .isEqualTo(RETENTION.toMillis());
     }
 
     @ParameterizedTest

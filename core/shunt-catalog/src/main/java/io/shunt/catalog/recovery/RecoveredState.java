@@ -162,9 +162,7 @@ final class RecoveredState {
         if (summary.getTopology().getLineage().getAwaitsRestore()) {
             topology.setRetentionMillis(clusterFile.getRetentionMillis());
         }
-        if (!survey.hasMajorityOfRecords() || summary.getTopology().getLineage().getAwaitsRestore()) {
-            // The intake nodes may know of an increase that no record has.
-            RetentionIncreases.markUnconfirmed(topology);
-        }
+        // The intake nodes may know of an increase that no record has. Even a majority of records may be on old disks.
+        RetentionIncreases.markUnconfirmed(topology);
     }
 }

@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.GroupState;
@@ -27,6 +28,9 @@ public final class DurableState {
 
     /** The last confirmed retention of the catalog, or 0. */
     private long retentionMillis;
+
+    /** The shortest retention that the catalog has had, or 0. */
+    private long shortestRetentionMillis;
 
     private final EventLoop loop;
     private final StateFiles files;
@@ -72,6 +76,8 @@ public final class DurableState {
             // A crash during a save leaves two different copies.
             watermark = watermark.unite(Watermark.decode(copy.getWatermarkSecond(), copy.getWatermarkHistory()));
             retentionMillis = Math.max(retentionMillis, copy.getRetentionMillis());
+            shortestRetentionMillis =
+                    RetentionIncreases.selectShorter(shortestRetentionMillis, copy.getShortestRetentionMillis());
             manifest.merge(copy);
             feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
             restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
@@ -140,9 +146,17 @@ public final class DurableState {
         return retentionMillis;
     }
 
-    void setRetentionMillis(long newRetentionMillis) {
-        if (newRetentionMillis != retentionMillis) {
+    public long getShortestRetentionMillis() {
+        return shortestRetentionMillis;
+    }
+
+    /** {@code earlierRetentionMillis} is the shortest retention before an increase, or 0. */
+    void recordRetention(long newRetentionMillis, long earlierRetentionMillis) {
+        long shortestMillis = RetentionIncreases.selectShorter(
+                shortestRetentionMillis, RetentionIncreases.selectShorter(newRetentionMillis, earlierRetentionMillis));
+        if (newRetentionMillis != retentionMillis || shortestMillis != shortestRetentionMillis) {
             retentionMillis = newRetentionMillis;
+            shortestRetentionMillis = shortestMillis;
             markDirty();
         }
     }
@@ -248,7 +262,8 @@ public final class DurableState {
                 .setEpoch(getEpoch(groupId))));
         builder.setWatermarkSecond(watermark.getSecond())
                 .setWatermarkHistory(watermark.getHistory())
-                .setRetentionMillis(retentionMillis);
+                .setRetentionMillis(retentionMillis)
+                .setShortestRetentionMillis(shortestRetentionMillis);
         manifest.writeTo(builder);
         builder.setFeedLeaseNanos(feedLeaseNanos).setFeedGeneration(feedGeneration);
         if (uncheckedStartPosition >= 0) {

@@ -206,7 +206,9 @@ public final class ScanStore implements SegmentWriter.Owner {
         if (topology.getState().getIsRetentionUnconfirmed()) {
             window.extendRetention(state.getRetentionMillis());
         } else if (isOpen() && !topology.getState().getLineage().getAwaitsRestore()) {
-            state.setRetentionMillis(window.getRetentionMillis());
+            state.recordRetention(
+                    window.getRetentionMillis(),
+                    topology.getState().getRetentionIncrease().getShortestRetentionMillis());
         }
     }
 
