@@ -29,6 +29,7 @@
  *   EARLY_DELETE          a removed member deletes the row before the change is complete
  *   SMALL_READ_QUORUM     the new read quorum applies before the change is complete
  *   EARLY_COMPLETION      the change is complete without the reports of a write quorum
+ *   EXTRA_SOURCE          the completion counts one more of the sources that have not reported
  *   NO_LATE_MERGE         a member without which a change was completed answers without a recovery
  *   ANY_LATER_EPOCH       a member answers in any epoch after the reader's previous one
  */
@@ -308,7 +309,14 @@ end:
 #ifdef EARLY_COMPLETION
 #define HAS_ENOUGH_REPORTS true
 #else
-#define HAS_ENOUGH_REPORTS (COUNT(reported) >= write_quorum[epoch])
+/* Fewer than a source quorum lack an earlier row, so the other staying sources have it without a copy. */
+#ifdef EXTRA_SOURCE
+#define MAX_LACKING_SOURCES (source_quorum[epoch] - 2)
+#else
+#define MAX_LACKING_SOURCES (source_quorum[epoch] - 1)
+#endif
+#define HAS_ENOUGH_REPORTS (COUNT(reported) \
+    + MAX(0, COUNT(members[epoch] & sources[epoch] & ~reported) - MAX_LACKING_SOURCES) >= write_quorum[epoch])
 #endif
 
 init {

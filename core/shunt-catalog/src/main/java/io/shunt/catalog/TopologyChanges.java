@@ -5,6 +5,7 @@ import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
@@ -155,6 +156,9 @@ public final class TopologyChanges {
                 role == NodeRole.INTAKE || role == NodeRole.CATALOG || isStateless(role),
                 "role=%s cannot be added",
                 role);
+        if (role == NodeRole.INTAKE && new Topology(topology.build()).findGroup(member.getId()) != null) {
+            PlacementChanges.markGroupsOnAllNodes(topology);
+        }
         topology.addMembers(resolveZone(member));
         int previousGroupCount = topology.getGroupsCount();
         placeNewStations(topology);
@@ -177,9 +181,21 @@ public final class TopologyChanges {
         List<Member> stations = new ArrayList<>(stationsByHasGroup.getOrDefault(true, List.of()));
         for (Member station : stationsByHasGroup.getOrDefault(false, List.of())) {
             stations.add(station);
-            List<ReplicaGroup> groups = ReplicaPlacement.addGroups(stations, topology.getGroupsList());
+            List<ReplicaGroup> groups = isLastGroupReduced(topology)
+                    ? ReplicaPlacement.addDefaultGroups(stations, topology.getGroupsList())
+                    : ReplicaPlacement.addGroups(stations, topology.getGroupsList());
             topology.clearGroups().addAllGroups(groups);
         }
+    }
+
+    /** The quorums of such a group are not the operator's choice. */
+    private static boolean isLastGroupReduced(ClusterState.Builder topology) {
+        if (topology.getGroupsCount() == 0) {
+            return false;
+        }
+        ReplicaGroup group = topology.getGroupsList().getLast();
+        return GroupRedundancy.hasDefaultSize(topology, group)
+                || topology.getShrunkGroupIdsList().contains(group.getId());
     }
 
     private void setDraining(String nodeId, boolean isDraining) {

@@ -62,12 +62,14 @@ public final class GroupChanges {
             throw ShuntException.invalidArgument("write_quorum=1, expected at least 2 for several replicas");
         }
         List<String> sources = listCompleteMembers(group);
-        int readQuorum = Math.max(group.getReadQuorum(), target.getReadQuorum());
-        if (sources.stream().filter(replicas::contains).count() < readQuorum) {
+        int keptCount = (int) sources.stream().filter(replicas::contains).count();
+        int minReadQuorum = getMinReadQuorum(group, quorums);
+        if (keptCount < minReadQuorum) {
             throw ShuntException.invalidArgument(
                     "replicas=%s must keep %d of %s, which answer the sweeps of group %d during the change; use several steps"
-                            .formatted(replicas, readQuorum, sources, group.getId()));
+                            .formatted(replicas, minReadQuorum, sources, group.getId()));
         }
+        int readQuorum = Math.min(keptCount, Math.max(group.getReadQuorum(), target.getReadQuorum()));
         return group.toBuilder()
                 .setEpoch(epoch)
                 .clearReplicas()
@@ -82,17 +84,30 @@ public final class GroupChanges {
                 .build();
     }
 
+    /** Returns how many complete members have every confirmed row during a change of {@code group} to {@code target}. */
+    public static int getMinReadQuorum(ReplicaGroup group, Quorums target) {
+        return Math.max(getSourceQuorum(group), target.replicaCount() - target.writeQuorum() + 1);
+    }
+
     /**
-     * Safety needs only the copies of a write quorum. The change also waits for each joining member that has not failed.
+     * Safety needs only a write quorum of members with each earlier row. Fewer than a source quorum lack it, so failed sources
+     * beyond that count have it without a copy. The change also waits for each joining member that has not failed.
      *
      * @param hasCopied tests whether a member has reported the end of its copy in the group's epoch
      */
     public static boolean canCompleteChange(
             ReplicaGroup group, Predicate<String> hasCopied, Predicate<String> hasFailed) {
-        return group.hasChange()
+        if (!group.hasChange()) {
+            return false;
+        }
+        long failedSourceCount = listCompleteMembers(group).stream()
+                .filter(hasFailed.and(hasCopied.negate()))
+                .count();
+        long minCopyCount = group.getReplicasList().stream().filter(hasCopied).count()
+                + Math.max(0, failedSourceCount - (group.getChange().getSourceQuorum() - 1));
+        return minCopyCount >= group.getWriteQuorum()
                 && group.getReplicasList().stream()
-                        .allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id))
-                && group.getReplicasList().stream().filter(hasCopied).count() >= group.getWriteQuorum();
+                        .allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id));
     }
 
     /** Returns whether one member's {@code copies} report the end of its copy in the epoch of {@code group}. */

@@ -1,5 +1,6 @@
 package io.shunt.protocol;
 
+import io.shunt.protocol.wire.ClusterStateOrBuilder;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -13,14 +14,34 @@ import java.util.function.Function;
 public final class GroupRedundancy {
     private GroupRedundancy() {}
 
-    /** Returns the groups that have a pending change, have shrunk after a zone's loss, or have a member that fails {@code isServing}. */
+    /** Returns the groups that have a pending change, have shrunk and are to grow again, or have a member that fails {@code isServing}. */
     public static List<ReplicaGroup> listUnderReplicatedGroups(
             Topology topology, BiPredicate<String, ReplicaGroup> isServing) {
+        int defaultReplicaCount =
+                Quorums.getDefault(topology.listRemainingIntakeNodes()).replicaCount();
         return topology.getState().getGroupsList().stream()
                 .filter(group -> group.hasChange()
                         || topology.getState().getShrunkGroupIdsList().contains(group.getId())
+                        || (group.getReplicasCount() < defaultReplicaCount
+                                && (hasDefaultSize(topology.getState(), group)
+                                        || isUndersized(
+                                                group, topology.getState().getGroupsList())))
                         || !group.getReplicasList().stream().allMatch(nodeId -> isServing.test(nodeId, group)))
                 .toList();
+    }
+
+    /** Returns whether {@code group} has fewer replicas than the last of {@code groups}, because the cluster was smaller when it was created. */
+    public static boolean isUndersized(ReplicaGroup group, List<ReplicaGroup> groups) {
+        return group.getReplicasCount()
+                        < Math.min(
+                                Quorums.DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount())
+                && new Quorums(group.getReplicasCount(), group.getWriteQuorum(), group.getReadQuorum())
+                        .equals(Quorums.getDefault(group.getReplicasCount()));
+    }
+
+    /** Returns whether a lack of intake nodes has limited the size of {@code group}, so that its quorums are not the operator's choice. */
+    public static boolean hasDefaultSize(ClusterStateOrBuilder state, ReplicaGroup group) {
+        return state.getDefaultSizeGroupIdsList().contains(group.getId());
     }
 
     /** Counts the groups that would lack a quorum without one of their racks. */

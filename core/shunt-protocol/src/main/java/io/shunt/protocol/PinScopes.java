@@ -26,6 +26,7 @@ public final class PinScopes {
                 .clearEpoch()
                 .clearPlannedGroups()
                 .clearShrunkGroupIds()
+                .clearDefaultSizeGroupIds()
                 .clearDecommissioningNodeIds()
                 .clearRebalancing()
                 .clearRecallJobs()

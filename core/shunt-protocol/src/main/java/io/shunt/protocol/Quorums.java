@@ -53,7 +53,11 @@ public record Quorums(int replicaCount, int writeQuorum, int readQuorum) {
 
     /** Returns 4, 3, 2, or majority writes to all nodes if there are fewer than 4. */
     public static Quorums getDefault(int intakeNodeCount) {
-        int replicaCount = Math.clamp(intakeNodeCount, 1, DEFAULT_REPLICA_COUNT);
+        return createMajority(Math.clamp(intakeNodeCount, 1, DEFAULT_REPLICA_COUNT));
+    }
+
+    /** Returns majority writes to {@code replicaCount} replicas, with the smallest read quorum. */
+    public static Quorums createMajority(int replicaCount) {
         int writeQuorum = replicaCount / 2 + 1;
         return new Quorums(replicaCount, writeQuorum, replicaCount - writeQuorum + 1);
     }

@@ -137,7 +137,8 @@ final class GroupCopy {
                         && !store.purgePolicy.isPremature(store.state.getWatermarkSecond()))
                 .setRowCount(rowCount)
                 .setRemainingRowCount(isComplete() ? 0 : Math.max(0, sourceRowCount - rowCount))
-                .setLacksSpace(isJoining && !isComplete() && store.freeSpace.isReserveReached())
+                .setLacksSpace(isJoining
+                        && (store.writer.getFailure() != null || (!isComplete() && store.freeSpace.isReserveReached())))
                 .build();
     }
 }

@@ -312,7 +312,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                             group.getId(),
                             progress.getRowCount(),
                             progress.getRemainingRowCount(),
-                            progress.getLacksSpace() ? "; waiting for free disk space" : "");
+                            progress.getLacksSpace() ? "; waiting for free disk space, or for writes to succeed" : "");
         }
         return "recovering group %d: %s; %d rows are copied and about %d remain"
                 .formatted(group.getId(), recovery.describeProgress(), mergedRowCount, merges.countMissingRows());

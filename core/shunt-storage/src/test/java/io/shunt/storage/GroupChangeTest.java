@@ -470,6 +470,39 @@ class GroupChangeTest {
     }
 
     @Test
+    void reportsACopyWhoseWritesFail() {
+        storeBacklog();
+        cluster.get(E).writeBackFails = true;
+        announceChange(3, A, B, C, E);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        cluster.waitUntil(() -> cluster.get(E).replica.listCopies().stream().anyMatch(copy -> copy.getLacksSpace()));
+    }
+
+    /** One of the two failed members has each earlier row, so the two that have copied make a write quorum with it. */
+    @Test
+    void completesAChangeWithoutTwoFailedSources() {
+        storeWithout(A);
+        storeWithout(B);
+        storeWithout(C);
+        Cancellable heldCopy = holdRowPagesTo(A, E);
+        List.of(B, C).forEach(index -> {
+            cluster.get(index).node.crash();
+            cluster.failedNodeIds.add(getId(index));
+        });
+        announceChange(3, A, B, C, E);
+        heldCopy.cancel();
+        cluster.waitUntil(() -> !cluster.getGroup().hasChange());
+        cluster.get(D).node.crash();
+        assertEveryReadQuorumIsComplete();
+
+        cluster.start(B, cluster.get(B).disk);
+        cluster.start(C, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(10));
+        assertEveryReadQuorumIsComplete();
+    }
+
+    @Test
     void stopsARunningCopyBeforeItTakesReservedSpace() {
         storeBacklog();
         cluster.get(E).disk.setCapacity(FreeSpace.RESERVED_BYTES + (6 << 20));

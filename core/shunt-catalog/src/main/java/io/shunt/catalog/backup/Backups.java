@@ -8,6 +8,7 @@ import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.history.ContentHashes;
 import io.shunt.catalog.history.HistoryLimits;
 import io.shunt.catalog.history.MatcherUpgrade;
+import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
@@ -381,5 +382,9 @@ public final class Backups {
                 .map(ReplicaGroup::getId)
                 .filter(backup.getShrunkGroupIdsList()::contains)
                 .forEach(topology::addShrunkGroupIds);
+        PlacementChanges.markDefaultSize(
+                topology,
+                group -> backup.getGroupsList().contains(group)
+                        && backup.getDefaultSizeGroupIdsList().contains(group.getId()));
     }
 }

@@ -124,6 +124,9 @@ public final class GroupAdoption implements Component {
         List<Integer> groupIds = topology.getState().getGroupsList().stream()
                 .filter(group -> !topology.isGroupStarted(group.getId()) && hasReadQuorum(group))
                 .map(ReplicaGroup::getId)
+                // The plan gives an empty group other members without a copy.
+                .filter(groupId -> topology.getState().getPlannedGroupsList().stream()
+                        .noneMatch(planned -> planned.getId() == groupId))
                 .toList();
         List<ReplicaGroup> undersizedGroups =
                 ReplicaPlacement.listUndersizedGroups(topology.getState().getGroupsList());

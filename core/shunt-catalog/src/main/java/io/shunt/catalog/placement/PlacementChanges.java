@@ -1,16 +1,21 @@
 package io.shunt.catalog.placement;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetStationClosed;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Records decommissions and closed stations in a topology. A refusal is a {@link ShuntException}. */
 public final class PlacementChanges {
@@ -23,6 +28,10 @@ public final class PlacementChanges {
         if (topology.getMembersList().stream()
                 .noneMatch(node -> node.getId().equals(nodeId) && node.getRole() == NodeRole.INTAKE)) {
             throw ShuntException.invalidArgument("no intake node has id='%s'".formatted(nodeId));
+        }
+        if (!request.getDecommissioning()
+                && topology.getDecommissioningNodeIdsList().contains(nodeId)) {
+            markGroupsOnAllNodes(topology);
         }
         Set<String> nodeIds = updateSet(topology.getDecommissioningNodeIdsList(), nodeId, request.getDecommissioning());
         topology.clearDecommissioningNodeIds().addAllDecommissioningNodeIds(nodeIds);
@@ -39,6 +48,28 @@ public final class PlacementChanges {
         new Topology(topology.build()).requireGroup(request.getStation());
         Set<String> stations = updateSet(topology.getClosedStationsList(), request.getStation(), request.getClosed());
         topology.clearClosedStations().addAllClosedStations(stations);
+    }
+
+    /** Called before an intake node returns without a new group, which would make {@link GroupAdoption} grow the others. */
+    public static void markGroupsOnAllNodes(ClusterState.Builder topology) {
+        int nodeCount =
+                new Topology(topology.build()).listRemainingIntakeNodes().size();
+        markDefaultSize(
+                topology,
+                group -> nodeCount <= group.getReplicasCount()
+                        && group.getReplicasCount() < Quorums.DEFAULT_REPLICA_COUNT
+                        && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount())));
+    }
+
+    /** Records that the groups for which {@code isLimited} holds grow to the default size when enough intake nodes exist. */
+    public static void markDefaultSize(ClusterState.Builder topology, Predicate<ReplicaGroup> isLimited) {
+        List<Integer> groupIds = topology.getGroupsList().stream()
+                .filter(group -> isLimited.test(group) && !GroupRedundancy.hasDefaultSize(topology, group))
+                .map(ReplicaGroup::getId)
+                .toList();
+        if (!groupIds.isEmpty() && FeatureGate.V0_6.isOpen(topology.build())) {
+            topology.addAllDefaultSizeGroupIds(groupIds);
+        }
     }
 
     /** Removes a node on which no group relies any more. It removes one at most, so that two epochs' majorities of witnesses intersect. */

@@ -1,6 +1,8 @@
 package io.shunt.catalog.placement;
 
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
+import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
@@ -35,6 +37,9 @@ final class PlacementPlanner {
     private final Set<Integer> shrunkGroupIds;
     private final Set<Integer> changedGroupIds = new HashSet<>();
 
+    /** The groups that this plan reduces for lack of nodes. */
+    private final Set<Integer> limitedGroupIds = new HashSet<>();
+
     /** The count of intake nodes that are not being decommissioned, and their default quorums. */
     private final int remainingNodeCount;
 
@@ -63,9 +68,15 @@ final class PlacementPlanner {
                 .sorted(Comparator.comparingInt(health::countServingMembers))
                 .toList();
         groups.stream().filter(this::isCopying).forEach(scheduler::recordRunningChange);
+        if (FeatureGate.V0_6.isOpen(unchanged)) {
+            unchanged.getGroupsList().stream()
+                    .filter(group -> topology.isGroupEmpty(group.getId()))
+                    .forEach(this::redefineEmptyGroup);
+        }
         List<Consumer<ReplicaGroup>> steps = List.of(
                 this::completeWithoutFailedMembers,
                 this::shrinkGroup,
+                this::raiseWriteQuorum,
                 this::replaceMembers,
                 this::growUndersizedGroup,
                 this::growToZonedQuorums,
@@ -80,7 +91,10 @@ final class PlacementPlanner {
         next.clearShrunkGroupIds();
         if (remainingNodeCount >= Quorums.ZONED.replicaCount()) {
             next.addAllShrunkGroupIds(shrunkGroupIds);
+        } else {
+            limitedGroupIds.addAll(shrunkGroupIds);
         }
+        PlacementChanges.markDefaultSize(next, group -> limitedGroupIds.contains(group.getId()));
         if (mayEndRebalance
                 && !policy.hasReturningZone()
                 && changedGroupIds.isEmpty()
@@ -110,12 +124,36 @@ final class PlacementPlanner {
 
     /** Superseding the change instead would discard its leaving sources, and the progress of its other joining members. */
     private void completeWithoutFailedMembers(ReplicaGroup group) {
-        if (hasFailedJoiningMember(group)
-                && GroupChanges.canCompleteChange(
-                        group, nodeId -> health.hasCopied(nodeId, group), policy::hasFailed)) {
-            next.setGroups(topology.getState().getGroupsList().indexOf(group), GroupChanges.completeChange(group));
-            changedGroupIds.add(group.getId());
+        Predicate<String> hasCopied = nodeId -> health.hasCopied(nodeId, group);
+        if (group.getReplicasList().stream().anyMatch(policy::hasFailed)
+                && GroupChanges.canCompleteChange(group, hasCopied, policy::hasFailed)) {
+            setGroup(group, GroupChanges.completeChange(group));
         }
+    }
+
+    private void setGroup(ReplicaGroup group, ReplicaGroup changed) {
+        next.setGroups(topology.getState().getGroupsList().indexOf(group), changed);
+        changedGroupIds.add(group.getId());
+    }
+
+    /** No write to an empty group is confirmed, so it needs no copy. It could not start without the members that it replaces. */
+    private void redefineEmptyGroup(ReplicaGroup group) {
+        List<String> leavingIds =
+                listMembers(group, nodeId -> policy.hasFailed(nodeId) || topology.isDecommissioning(nodeId));
+        selectMembers(group, leavingIds).ifPresent(replicaIds -> {
+            Quorums quorums = selectQuorums(group, replicaIds.size());
+            setGroup(
+                    group,
+                    group.toBuilder()
+                            .setEpoch(Math.max(next.getEpoch(), group.getEpoch() + 1))
+                            .clearReplicas()
+                            .addAllReplicas(replicaIds)
+                            .setWriteQuorum(quorums.writeQuorum())
+                            .setReadQuorum(quorums.readQuorum())
+                            .clearChange()
+                            .build());
+            recordReduction(group, quorums);
+        });
     }
 
     private boolean hasFailedJoiningMember(ReplicaGroup group) {
@@ -134,18 +172,45 @@ final class PlacementPlanner {
         }
     }
 
-    private void replaceMembers(ReplicaGroup group) {
-        List<String> leavingIds = selectLeavingMembers(group);
-        List<String> replicaIds = new ArrayList<>(listMembers(group, nodeId -> !leavingIds.contains(nodeId)));
-        if (leavingIds.isEmpty() || !scheduler.canCopyFrom(replicaIds)) {
+    /** With W = 1, each member may have the only copy of a row, so none can leave before the group has a second copy. */
+    private void raiseWriteQuorum(ReplicaGroup group) {
+        if (group.getWriteQuorum() > 1
+                || group.getReplicasList().stream().noneMatch(topology::isDecommissioning)
+                || !canStartOptionalChange(group)) {
             return;
         }
+        List<String> replicaIds = new ArrayList<>(group.getReplicasList());
+        if (replicaIds.size() == 1) {
+            scheduler.selectDestination(group, replicaIds, List.of()).ifPresent(replicaIds::add);
+        }
+        if (replicaIds.size() > 1) {
+            tryStartChange(group, replicaIds, Quorums.createMajority(replicaIds.size()));
+        }
+    }
+
+    private void replaceMembers(ReplicaGroup group) {
+        List<String> leavingIds = selectLeavingMembers(group);
+        if (leavingIds.isEmpty()
+                || !scheduler.canCopyFrom(listMembers(group, nodeId -> !leavingIds.contains(nodeId)))) {
+            return;
+        }
+        selectMembers(group, leavingIds).ifPresent(replicaIds -> {
+            Quorums quorums = selectQuorums(group, replicaIds.size());
+            if (tryStartChange(group, replicaIds, quorums)) {
+                recordReduction(group, quorums);
+            }
+        });
+    }
+
+    /** Returns the members of {@code group} with other nodes in place of {@code leavingIds}, unless none of those can leave now. */
+    private Optional<List<String>> selectMembers(ReplicaGroup group, List<String> leavingIds) {
+        List<String> replicaIds = new ArrayList<>(listMembers(group, nodeId -> !leavingIds.contains(nodeId)));
         int replicaCount = Math.clamp(remainingNodeCount, replicaIds.size(), group.getReplicasCount());
         List<String> excludedIds = new ArrayList<>(group.getReplicasList());
         while (replicaIds.size() < replicaCount && scheduler.hasCandidate(group, excludedIds)) {
             Optional<String> destinationId = scheduler.selectDestination(group, replicaIds, excludedIds);
             if (destinationId.isEmpty()) {
-                return;
+                return Optional.empty();
             }
             replicaIds.add(destinationId.get());
             excludedIds.add(destinationId.get());
@@ -155,13 +220,18 @@ final class PlacementPlanner {
                 .sorted(Comparator.comparing(topology::isDecommissioning))
                 .limit(replicaCount - replicaIds.size())
                 .forEach(replicaIds::add);
-        if (!replicaIds.containsAll(leavingIds)) {
-            tryStartChange(
-                    group,
-                    replicaIds,
-                    replicaCount == group.getReplicasCount()
-                            ? Quorums.fromGroup(group)
-                            : Quorums.getDefault(replicaCount));
+        return replicaIds.containsAll(leavingIds) ? Optional.empty() : Optional.of(replicaIds);
+    }
+
+    private static Quorums selectQuorums(ReplicaGroup group, int replicaCount) {
+        return replicaCount == group.getReplicasCount()
+                ? Quorums.fromGroup(group)
+                : Quorums.createMajority(replicaCount);
+    }
+
+    private void recordReduction(ReplicaGroup group, Quorums quorums) {
+        if (quorums.replicaCount() < group.getReplicasCount()) {
+            limitedGroupIds.add(group.getId());
         }
     }
 
@@ -170,14 +240,16 @@ final class PlacementPlanner {
         if (group.hasChange()) {
             // A later change cannot count the rows on this one's joining members, so only a stalled change is
             // superseded.
-            if (hasFailedJoiningMember(group)) {
-                return canFinishWithoutFailedMembers(group) ? List.of() : failedIds;
-            }
-            return health.countServingMembers(group) > group.getReadQuorum()
-                    ? listMembers(
-                            group,
-                            nodeId -> GroupChanges.isJoining(group, nodeId)
-                                    && health.fullNodeIds().contains(nodeId))
+            boolean hasSpareSource = health.countServingMembers(group) > GroupChanges.getSourceQuorum(group);
+            List<String> blockingIds = listMembers(
+                    group,
+                    nodeId -> GroupChanges.isJoining(group, nodeId)
+                            && health.isReachable(nodeId)
+                            && !health.hasCopied(nodeId, group)
+                            && (health.fullNodeIds().contains(nodeId)
+                                    || (hasSpareSource && topology.isDecommissioning(nodeId))));
+            return !blockingIds.isEmpty() || (hasFailedJoiningMember(group) && !canFinishWithoutFailedMembers(group))
+                    ? Stream.concat(failedIds.stream(), blockingIds.stream()).toList()
                     : List.of();
         }
         if (!failedIds.isEmpty()) {
@@ -200,13 +272,18 @@ final class PlacementPlanner {
                 >= group.getWriteQuorum();
     }
 
-    /** Grows a group that a decommission left with every node, once one more exists. Unlike {@link GroupAdoption}, it needs no new station. */
+    /**
+     * Grows a group that a decommission has reduced. Unlike {@link GroupAdoption}, it needs no new station. Before cluster
+     * version 7 nothing records a reduction, so the group must lack exactly one of the nodes.
+     */
     private void growUndersizedGroup(ReplicaGroup group) {
         int replicaCount = group.getReplicasCount() + 1;
-        if (group.getEpoch() > 0
-                && replicaCount == remainingNodeCount
-                && replicaCount <= Quorums.DEFAULT_REPLICA_COUNT
-                && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount()))
+        boolean isReduced = GroupRedundancy.hasDefaultSize(next, group)
+                || (group.getEpoch() > 0
+                        && replicaCount == remainingNodeCount
+                        && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount())));
+        if (isReduced
+                && replicaCount <= Math.min(remainingNodeCount, Quorums.DEFAULT_REPLICA_COUNT)
                 && canStartOptionalChange(group)) {
             scheduler
                     .selectDestination(group, group.getReplicasList(), List.of())
@@ -221,9 +298,12 @@ final class PlacementPlanner {
     /** Gives the quorums for zones to a group that has shrunk, or during a rebalance to one from before the cluster had zones. */
     private void growToZonedQuorums(ReplicaGroup group) {
         boolean isShrunk = shrunkGroupIds.contains(group.getId());
-        boolean adoptsZones = next.getRebalancing()
-                && defaultQuorums.equals(Quorums.ZONED)
-                && Quorums.fromGroup(group).equals(Quorums.getDefault(Quorums.DEFAULT_REPLICA_COUNT));
+        boolean adoptsZones = defaultQuorums.equals(Quorums.ZONED)
+                && (GroupRedundancy.hasDefaultSize(next, group)
+                        ? group.getReplicasCount() >= Quorums.DEFAULT_REPLICA_COUNT
+                                && group.getReplicasCount() < Quorums.ZONED.replicaCount()
+                        : next.getRebalancing()
+                                && Quorums.fromGroup(group).equals(Quorums.getDefault(Quorums.DEFAULT_REPLICA_COUNT)));
         if (!(isShrunk || adoptsZones) || policy.hasReturningZone() || !canStartOptionalChange(group)) {
             return;
         }
@@ -312,8 +392,7 @@ final class PlacementPlanner {
     private boolean tryStartChange(ReplicaGroup group, List<String> replicaIds, Quorums quorums) {
         long servingCount = listMembers(group, nodeId -> replicaIds.contains(nodeId) && health.isServing(nodeId, group))
                 .size();
-        if (servingCount < GroupChanges.getSourceQuorum(group)
-                || servingCount < Math.max(group.getReadQuorum(), quorums.readQuorum())
+        if (servingCount < GroupChanges.getMinReadQuorum(group, quorums)
                 || replicaIds.stream().filter(health::isReachable).count() < quorums.writeQuorum()) {
             return false;
         }

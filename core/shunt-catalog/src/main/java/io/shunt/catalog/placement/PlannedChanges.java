@@ -39,7 +39,7 @@ public final class PlannedChanges {
         return deferred.build();
     }
 
-    /** Starts the planned changes of {@code topology}, except for the groups that a restore has replaced since. */
+    /** Starts the planned changes of {@code topology}, except for the groups that a restore has replaced since. A plan without a copy needs an empty group. */
     public static ClusterState.Builder startChanges(ClusterState.Builder topology) {
         Map<Integer, ReplicaGroup> plannedById = new HashMap<>();
         topology.getPlannedGroupsList().forEach(planned -> plannedById.put(planned.getId(), planned));
@@ -47,7 +47,9 @@ public final class PlannedChanges {
             ReplicaGroup group = topology.getGroups(index);
             ReplicaGroup planned = plannedById.get(group.getId());
             if (planned != null
-                    && planned.getChange().getPreviousEpoch() == group.getEpoch()
+                    && (planned.hasChange()
+                            ? planned.getChange().getPreviousEpoch() == group.getEpoch()
+                            : topology.getEmptyGroupIdsList().contains(group.getId()))
                     && planned.getStationsList().equals(group.getStationsList())) {
                 topology.setGroups(index, planned);
             }

@@ -3,6 +3,7 @@ package io.shunt.catalog.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.GroupConfiguration;
@@ -68,6 +69,13 @@ public final class ReplicaPlacement {
         return placement.assignStations(quorums);
     }
 
+    /** As {@link #addGroups}, but with the default quorums whatever the last group has. */
+    public static List<ReplicaGroup> addDefaultGroups(List<Member> members, List<ReplicaGroup> groups) {
+        ReplicaPlacement placement = new ReplicaPlacement(members);
+        groups.forEach(placement::addGroup);
+        return placement.assignStations(Quorums.getDefault(placement.intakeNodes));
+    }
+
     /** Returns the groups of a cluster file, with other nodes in place of the replicas that have left its {@code members}. */
     public static List<ReplicaGroup> replaceAbsentReplicas(List<Member> members, List<ReplicaGroup> groups) {
         ReplicaPlacement placement = new ReplicaPlacement(members);
@@ -84,14 +92,9 @@ public final class ReplicaPlacement {
                 .toList();
     }
 
-    /** Returns the groups that have fewer replicas than the last one, because the cluster was smaller when they were created. */
     static List<ReplicaGroup> listUndersizedGroups(List<ReplicaGroup> groups) {
         return groups.stream()
-                .filter(group -> group.getReplicasCount()
-                        < Math.min(
-                                Quorums.DEFAULT_REPLICA_COUNT, groups.getLast().getReplicasCount()))
-                .filter(group -> new Quorums(group.getReplicasCount(), group.getWriteQuorum(), group.getReadQuorum())
-                        .equals(Quorums.getDefault(group.getReplicasCount())))
+                .filter(group -> GroupRedundancy.isUndersized(group, groups))
                 .toList();
     }
 

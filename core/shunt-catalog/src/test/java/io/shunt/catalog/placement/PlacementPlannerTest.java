@@ -7,6 +7,7 @@ import io.shunt.catalog.TestCluster;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -18,6 +19,7 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetDraining;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,9 +28,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementPlannerTest {
@@ -402,6 +407,136 @@ class PlacementPlannerTest {
         }
     }
 
+    @Test
+    void zonedGroupShrinksToFiveMembersAndGrowsWhenTheNodeReturns() {
+        createCluster(6, 6, 3);
+        decommissionNode(0);
+        runToCompletion();
+        assertThat(state.getMembersList()).hasSize(5);
+        assertThat(Quorums.fromGroup(state.getGroups(0))).isEqualTo(new Quorums(5, 3, 3));
+
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(0, 6, 3)));
+        assertThat(GroupRedundancy.listUnderReplicatedGroups(new Topology(state), (_, _) -> true))
+                .hasSize(1);
+        runToCompletion();
+
+        assertSurvivesAnyZone();
+    }
+
+    @Test
+    void newStationGetsTheDefaultQuorumsWhileTheLastGroupIsShrunk() {
+        createCluster(6, 6, 3);
+        state = state.toBuilder()
+                .setGroups(
+                        0,
+                        state.getGroups(0).toBuilder()
+                                .clearReplicas()
+                                .addAllReplicas(List.of("intake-2", "intake-3", "intake-5"))
+                                .setWriteQuorum(2)
+                                .setReadQuorum(2))
+                .addShrunkGroupIds(0)
+                .build();
+
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(6, 6, 3)));
+
+        assertThat(Quorums.fromGroup(state.getGroups(1))).isEqualTo(Quorums.ZONED);
+    }
+
+    @Test
+    void recordsNoReductionBeforeTheUpgradeIsFinalized() {
+        createCluster(4, 4, 1);
+        state = state.toBuilder().setClusterVersion(ProtocolVersions.V0_6 - 1).build();
+        decommissionNode(0);
+        runToCompletion();
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(0, 4, 1)));
+        runToCompletion();
+
+        assertThat(state.getGroups(0).getReplicasList()).hasSize(4);
+        assertThat(state.getDefaultSizeGroupIdsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,2,2, 2,2,2", "3,2,3, 3,2,3", "4,3,4, 4,3,4", "2,2,1, 2,2,1", "1,1,1, 2,2,1", "2,1,2, 2,2,1"})
+    void decommissionsAMemberUnderAnyQuorums(ArgumentsAccessor values) {
+        IntFunction<Quorums> getQuorums = index ->
+                new Quorums(values.getInteger(index), values.getInteger(index + 1), values.getInteger(index + 2));
+        createCluster(6, 6, 1);
+        state = state.toBuilder()
+                .clearGroups()
+                .addAllGroups(ReplicaPlacement.createGroups(state.getMembersList(), getQuorums.apply(0)))
+                .build();
+        startGroups();
+
+        decommissionNode(0);
+        runToCompletion();
+
+        assertThat(state.getMembersList()).hasSize(5);
+        assertThat(Quorums.fromGroup(state.getGroups(0))).isEqualTo(getQuorums.apply(3));
+    }
+
+    @Test
+    void repairsAGroupWhoseTwoMembersFailDuringACopy() {
+        createCluster(8, 4, 1);
+        decommissionNode(0);
+        planStep();
+        setDowntime(REPAIR_AFTER_SECONDS, 2, 3);
+        copiedNodeIds.add("intake-4");
+        assertThat(planStep()).isFalse();
+
+        copiedNodeIds.add("intake-1");
+        planStep();
+        planStep();
+
+        assertThat(state.getGroups(0).getReplicasList())
+                .contains("intake-1", "intake-4")
+                .doesNotContain("intake-2", "intake-3");
+    }
+
+    @Test
+    void repairsAGroupThatLosesOneOfTwoSourcesAndOneOfTwoJoiningMembers() {
+        createCluster(16, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0, 1);
+        planStep();
+        downtimeByNodeId.clear();
+        setDowntime(REPAIR_AFTER_SECONDS, 2, 4);
+        copiedNodeIds.addAll(List.of("intake-3", "intake-5"));
+
+        ReplicaGroup stalled = state.getGroups(0);
+
+        planStep();
+
+        KnownIssue.expectFailure(
+                "not to be equal", () -> assertThat(state.getGroups(0)).isNotEqualTo(stalled));
+    }
+
+    @Test
+    void replacesAJoiningMemberThatIsBeingDecommissioned() {
+        createCluster(16, 4, 1);
+        setDowntime(REPAIR_AFTER_SECONDS, 0);
+        planStep();
+
+        decommissionNode(4);
+        planStep();
+
+        assertThat(listJoiningMembers(state.getGroups(0))).containsExactly("intake-8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void redefinesAnUnstartedGroupOnlyWhileItIsKnownToBeEmpty(boolean isEmpty) {
+        createCluster(4, 4, 1);
+        applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(4, 4, 1)));
+        decommissionNode(4);
+        ClusterState base = state;
+        planStep();
+        ClusterState.Builder planned = PlannedChanges.deferChanges(base, state).toBuilder();
+
+        state = PlannedChanges.startChanges(isEmpty ? planned : planned.clearEmptyGroupIds())
+                .build();
+
+        assertThat(listAllReplicas().contains("intake-4")).isNotEqualTo(isEmpty);
+    }
+
     private void assertSurvivesAnyZone() {
         assertThat(state.getGroupsList()).extracting(Quorums::fromGroup).containsOnly(new Quorums(6, 4, 3));
         assertThat(GroupRedundancy.countZoneDependentGroups(new Topology(state)))
@@ -415,6 +550,7 @@ class PlacementPlannerTest {
                 .toList();
         state = ClusterState.newBuilder()
                 .setEpoch(1)
+                .setClusterVersion(ProtocolVersions.V0_6)
                 .setRepairAfterMillis(REPAIR_AFTER_SECONDS * 1_000L)
                 .addAllMembers(members)
                 .addAllGroups(ReplicaPlacement.createGroups(members))
