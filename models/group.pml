@@ -5,6 +5,7 @@
  *
  * Faults: one node restarts, perhaps on an old or empty disk that nobody notices. With PURGES, any node may purge the row.
  * With FORCED_RECOVERY, the catalog may return to epoch 0 before the row is written; it refuses sweeps of earlier rows.
+ * With FAILED_SOURCES, a change may be completed without the reports of some sources, which multiplies the states.
  *
  * Safety (P8): no read quorum lacks a row that was confirmed before the reader's pin, and some disk has that row.
  *
@@ -29,7 +30,7 @@
  *   EARLY_DELETE          a removed member deletes the row before the change is complete
  *   SMALL_READ_QUORUM     the new read quorum applies before the change is complete
  *   EARLY_COMPLETION      the change is complete without the reports of a write quorum
- *   EXTRA_SOURCE          the completion counts one more of the sources that have not reported
+ *   EXTRA_SOURCE          with FAILED_SOURCES, the completion counts one more of the sources that have not reported
  *   NO_LATE_MERGE         a member without which a change was completed answers without a recovery
  *   ANY_LATER_EPOCH       a member answers in any epoch after the reader's previous one
  */
@@ -306,17 +307,19 @@ end:
     od
 }
 
-#ifdef EARLY_COMPLETION
-#define HAS_ENOUGH_REPORTS true
-#else
 /* Fewer than a source quorum lack an earlier row, so the other staying sources have it without a copy. */
 #ifdef EXTRA_SOURCE
 #define MAX_LACKING_SOURCES (source_quorum[epoch] - 2)
 #else
 #define MAX_LACKING_SOURCES (source_quorum[epoch] - 1)
 #endif
+#if defined(EARLY_COMPLETION)
+#define HAS_ENOUGH_REPORTS true
+#elif defined(FAILED_SOURCES)
 #define HAS_ENOUGH_REPORTS (COUNT(reported) \
     + MAX(0, COUNT(members[epoch] & sources[epoch] & ~reported) - MAX_LACKING_SOURCES) >= write_quorum[epoch])
+#else
+#define HAS_ENOUGH_REPORTS (COUNT(reported) >= write_quorum[epoch])
 #endif
 
 init {

@@ -1,0 +1,15 @@
+# The planner threw, groups stayed small, or a node could not leave (K138)
+
+**Found by** independent testers (models), except the last row, which `PlacementConvergenceTest` found at seed 4115.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A zoned cluster could not go from six nodes to five | Five members got the quorums of four | Majority quorums for the actual count: 5, 3, 3 |
+| Groups stayed at two replicas, as "0 under-replicated", after two ids returned | Growth needed exactly one node outside the group | The topology records the reduced groups. They grow, and count as under-replicated until then |
+| Two nodes that never started could not be removed | The planner skipped their group | [An empty group gets other members](stalled-group-change.md) |
+| With R = N, a decommission never ended | A change had to keep R members | It keeps N − W + 1, and R is lower until it is complete. With W = 1, the group first gets a second copy |
+| A new station took a shrunk group's 3, 2, 2 for good | Those counted as the operator's choice | A reduced or shrunk group passes no quorums on |
+
+**Tests.** `PlacementConvergenceTest`, and in `PlacementPlannerTest`: `zonedGroupShrinksToFive…`, `decommissionsAMemberUnderAnyQuorums` and `newStationGetsTheDefaultQuorums…`.
+
+**Cost.** One field of the topology, from cluster version 7. A group with W = 1 does not return to it.

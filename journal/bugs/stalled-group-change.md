@@ -1,0 +1,13 @@
+# A group was never repaired (K137)
+
+**Found by** an independent tester (a model).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Two sources died during a copy, and stores failed for good | Completion needed W copies, and two members ran | Failed sources beyond a source quorum minus one count towards W | `GroupChangeTest.completesAChangeWithoutTwoFailedSources`, `PlacementPlannerTest.repairsAGroupWhoseTwoMembers…`, `models/group.pml` |
+| A destination that failed writes was never replaced, and could not be decommissioned | Only a full or unreachable one was replaced | It reports a failed write like a full disk. A decommissioned one is replaced too | `GroupChangeTest.reportsACopyWhoseWritesFail`, `PlacementPlannerTest.replacesAJoiningMemberThatIsBeingDecommissioned` |
+| A spare that was added beside two dead nodes never became ready | Its own group had both, could not start, and was skipped by the planner | An empty group gets other members without a copy | `PlacementPlannerTest.redefinesAnUnstartedGroup…`, `PlacementConvergenceTest` |
+
+**Cost.** One failed write during a copy moves it, and excludes that node as a destination for 10 minutes. A blocked change is now superseded even without a spare source.
+
+**Open.** If two members are being replaced, and one remaining source and one joining member then fail, the change waits for one of them. See [the decision](../decisions/repair-convergence.md).
