@@ -497,8 +497,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .mapToLong(store.index::getRowCount)
                 .sum();
         double bytesPerRow = (double) store.getSegmentBytes() / (double) Math.max(1, rowCount);
-        replicaByGroupId.keySet().stream()
-                .filter(groupId -> isGroupReady(groupId) && scrubber.countUnverifiedTables() == 0)
+        // A member that has too few running peers to acknowledge writes is still a source for their replacements.
+        replicaByGroupId.values().stream()
+                .filter(replica -> replica.getState() == ReplicaState.SERVING && replica.isMember())
+                .filter(_ -> store.isLoaded() && scrubber.countUnverifiedTables() == 0)
+                .map(replica -> replica.group.getId())
                 .forEach(groupId -> health.putBytesByReadyGroupId(
                         groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
         return health;

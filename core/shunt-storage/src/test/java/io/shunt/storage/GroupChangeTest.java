@@ -495,6 +495,8 @@ class GroupChangeTest {
         cluster.waitUntil(() -> !cluster.getGroup().hasChange());
         cluster.get(D).node.crash();
         assertEveryReadQuorumIsComplete();
+        assertThat(List.of(A, E))
+                .allMatch(index -> cluster.get(index).replica.describeHealth().containsBytesByReadyGroupId(0));
 
         cluster.start(B, cluster.get(B).disk);
         cluster.start(C, new MemoryDisk());
