@@ -8,4 +8,7 @@
 
 **Fix.** The command line's standard output escapes them for every command. An export writes bytes, and escapes them only at a terminal.
 
+The first fix hid write errors: a `PrintWriter` checks those of `System.out` only if it wraps it directly. A command then exited with 0 on a full disk, and `decisions follow`
+would have saved its cursor. `QueryCommandsIT` showed that, and `EscapingWriter.flush` now throws them.
+
 **Test.** `EscapingWriterTest`.

@@ -1,6 +1,7 @@
 package io.shunt.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.HexFormat;
 
@@ -9,14 +10,14 @@ import java.util.HexFormat;
  * escapes are valid JSON, and mean the same there.
  */
 final class EscapingWriter extends Writer {
-    private final Writer target;
+    private final PrintWriter target;
 
-    EscapingWriter(Writer target) {
+    EscapingWriter(PrintWriter target) {
         this.target = target;
     }
 
     @Override
-    public void write(char[] characters, int offset, int length) throws IOException {
+    public void write(char[] characters, int offset, int length) {
         int startIndex = offset;
         for (int index = offset; index < offset + length; index++) {
             if (characters[index] >= ' ' && TextTable.isUnsafe(characters[index])) {
@@ -28,13 +29,16 @@ final class EscapingWriter extends Writer {
         target.write(characters, startIndex, offset + length - startIndex);
     }
 
+    /** Throws the errors that {@code target} only records, so that {@code checkError} of an enclosing writer reports them. */
     @Override
     public void flush() throws IOException {
-        target.flush();
+        if (target.checkError()) {
+            throw new IOException("a write has failed");
+        }
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         target.close();
     }
 }

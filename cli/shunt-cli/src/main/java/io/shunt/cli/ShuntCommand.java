@@ -26,7 +26,6 @@ import io.shunt.cli.rules.RulesCommand;
 import io.shunt.cli.simulate.SimulateCommand;
 import io.shunt.transport.HostResolver;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -80,7 +79,7 @@ public final class ShuntCommand {
         HostResolver.configureJvmCache();
         // UTF-8 in any locale, so that no character of a scan or rule is printed as a question mark.
         CommandLine commandLine = createCommandLine(arguments)
-                .setOut(new PrintWriter(new EscapingWriter(new OutputStreamWriter(System.out, UTF_8)), true))
+                .setOut(new PrintWriter(new EscapingWriter(new PrintWriter(System.out, false, UTF_8)), true))
                 .setErr(new PrintWriter(System.err, true, UTF_8));
         for (int index = 0; index < arguments.length; index++) {
             // The JVM puts this character for each byte that it cannot decode. A search for the result would find

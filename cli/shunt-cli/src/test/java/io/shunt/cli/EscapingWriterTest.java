@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.json.JsonOutput;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,7 @@ class EscapingWriterTest {
     void leavesNoControlOrDirectionCharacterInJson() throws IOException {
         var text = new StringWriter();
 
-        try (var writer = new EscapingWriter(text)) {
+        try (var writer = new EscapingWriter(new PrintWriter(text))) {
             writer.write(JsonOutput.format(json -> json.writeString("ä\u001b\u009b2J" + (char) 0x202e + "x")) + "\n");
         }
 
