@@ -268,7 +268,7 @@ final class RequestEvaluator {
         List<String> subjects = TopologyChanges.listSubjects(request.getHeader());
         subjects.forEach(subject -> state.recentChanges().checkUnchangedSince(request.getBaseEpoch(), subject));
         checkPeersUnchanged(state, request.getHeader());
-        if (request.getHeader().hasFinalizeUpgrade()) {
+        if (request.getHeader().getFinalizeUpgrade() > Topology.getClusterVersion(state.topology())) {
             // The caller has not checked the release of a member that was added or replaced after its base epoch.
             state.topology()
                     .getMembersList()

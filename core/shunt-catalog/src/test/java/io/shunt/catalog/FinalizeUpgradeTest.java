@@ -56,6 +56,20 @@ class FinalizeUpgradeTest {
     }
 
     @Test
+    void repeatSucceedsAfterAChangeOfMembers() {
+        cluster.finalizeUpgrade();
+        long baseEpoch = cluster.pin("coordinator-0").topology().getEpoch();
+        cluster.callSuccessfully(CatalogRequest.newBuilder()
+                .setAddMember(TestCluster.createMember("rule-9", NodeRole.RULE, 0))
+                .build());
+
+        assertThat(cluster.callSuccessfully(
+                                createRequest(VERSION).setBaseEpoch(baseEpoch).build())
+                        .hasFailure())
+                .isFalse();
+    }
+
+    @Test
     void olderReplicaAppliesNothingPastTheFinalization() {
         CatalogCommand command = CatalogState.createCommand()
                 .setTopology(ClusterState.newBuilder().setEpoch(1).setClusterVersion(VERSION + 1))
