@@ -46,6 +46,11 @@ public interface ScorerArchive {
             return isTransferableAs(expectedDigest) || expectedDigest == legacyDigest;
         }
 
+        /** Returns whether {@code activeDigest}, which is one of its digests, rules out another order of the settings. */
+        public boolean hasSettingsOrderOf(long activeDigest) {
+            return activeDigest == digest || digest == unorderedDigest;
+        }
+
         /** Returns whether a package of this version can have {@code expectedDigest}. A copy under a legacy digest lacks the names of its files. */
         boolean isTransferableAs(long expectedDigest) {
             return expectedDigest == digest || expectedDigest == unorderedDigest;

@@ -105,6 +105,16 @@ class FileScorerArchiveTest {
     }
 
     @Test
+    void earlierDigestLeavesOnlyTheOrderOfSeveralSettingsOpen() throws IOException {
+        ScorerArchive.Version several = archive.addVersion(createOrderedScorers(List.of("b", "a")), directory);
+        ScorerArchive.Version single = archive.addVersion(createOrderedScorers(List.of("a")), directory);
+
+        assertThat(several.hasSettingsOrderOf(several.digest())).isTrue();
+        assertThat(several.hasSettingsOrderOf(several.unorderedDigest())).isFalse();
+        assertThat(single.hasSettingsOrderOf(single.legacyDigest())).isTrue();
+    }
+
+    @Test
     void releaseThatIgnoresTheOrderComputesTheSameDigestFromACopy() throws IOException {
         ScorerArchive.Version version = archive.addVersion(createOrderedScorers(List.of("b", "a")), directory);
         Path copy = version.baseDirectory();

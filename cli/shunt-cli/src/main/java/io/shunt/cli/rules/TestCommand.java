@@ -218,6 +218,11 @@ final class TestCommand implements Callable<Integer> {
                     "the scorers in %s differ from the active scorer_digest=%016x; pass --score SCORER=N, or test them on an export with --draft"
                             .formatted(file.path(), activeDigest));
         }
+        if (!configured.hasSettingsOrderOf(activeDigest)) {
+            throw new IllegalArgumentException(
+                    "the active scorer_digest=%016x is from a release before 0.6.0, and omits the order of the settings; pass --score SCORER=N, or publish and activate the scorers in %s"
+                            .formatted(activeDigest, file.path()));
+        }
     }
 
     private static boolean needsOtherScorer(Rule rule, Collection<String> scorerNames) {
