@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,9 +22,6 @@ class StatisticsTest {
     private static final Match BANNED = new Match(Verdict.BLOCK, List.of("ban"), List.of("trial"), false);
 
     private final TestCluster cluster = new TestCluster(2).startCoordinator();
-
-    @BeforeEach
-    void finalizeUpgrade() {}
 
     @Test
     void countsAScanOnceAcrossResendsGroupsAndTheSpool() {
