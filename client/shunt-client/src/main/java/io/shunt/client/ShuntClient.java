@@ -194,7 +194,7 @@ public final class ShuntClient implements AutoCloseable {
 
     /**
      * Stores the scans of a screen whose {@link ScreenResult#storeOutcome} has failed. Unlike {@link #store}, it stores every
-     * scan that the cluster accepts, whatever the others. After {@code OUTSIDE_RETENTION}, two coordinators have found that the others can
+     * scan that the cluster accepts, whatever the others. After {@code OUTSIDE_RETENTION}, two clocks agree that the others can
      * never be stored. After any other failure, a later resend may store them.
      */
     public CompletableFuture<Void> resend(List<Scan> scans, Duration timeout) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A write of scans, which is resent with exponential backoff until it is confirmed. A resend counts once. */
 final class StoreCall extends RoutedCall<Void> {
+    private static final long MAX_CLOCK_OFFSET_MILLIS = 10_000;
+
     /** Longer than any retention, whose end makes the coordinators refuse the scans. */
     private static final long RESEND_TIMEOUT_NANOS = Duration.ofDays(400).toNanos();
 
@@ -198,7 +200,7 @@ final class StoreCall extends RoutedCall<Void> {
     }
 
     private void endWithRefusal(Failure refusal) {
-        if (kind == Kind.RESEND && !isPermanent(refusal)) {
+        if (kind == Kind.RESEND && !(isPermanent(refusal) && hasSecondClock(refusal))) {
             failWithUnknownOutcome(refusal);
         } else if (kind == Kind.STORE && isAlwaysRefused && !refusal.getReplacesResponse()) {
             fail(refusal);
@@ -212,7 +214,14 @@ final class StoreCall extends RoutedCall<Void> {
      * opened, a token replaced and a release upgraded, and a time that is ahead arrives.
      */
     private static boolean isPermanent(Failure refusal) {
-        return Failures.decodeCode(refusal) == ErrorCode.OUTSIDE_RETENTION && !refusal.getNamesFutureScan();
+        return Failures.decodeCode(refusal) == ErrorCode.OUTSIDE_RETENTION && !refusal.getIsTemporary();
+    }
+
+    /** The client's clock replaces that of a second member, which a cluster may lack. */
+    private boolean hasSecondClock(Failure refusal) {
+        return refusingNodeIds.size() >= 2
+                || Math.abs(context.getLoop().wallTimeMillis() - refusal.getWallTimeMillis())
+                        <= MAX_CLOCK_OFFSET_MILLIS;
     }
 
     private boolean continuesScreen() {

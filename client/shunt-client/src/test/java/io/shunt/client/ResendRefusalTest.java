@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,16 +86,15 @@ class ResendRefusalTest {
     @ParameterizedTest
     @EnumSource(ErrorCode.class)
     void resendReportsOnlyAnExpiryAsPermanent(ErrorCode code) {
-        for (boolean namesFutureScan : List.of(false, true)) {
+        for (boolean isTemporary : List.of(false, true)) {
             cluster.setHandler(exchange -> exchange.respond(Response.newBuilder()
-                    .setFailure(Failures.create(code, "refused").toBuilder().setNamesFutureScan(namesFutureScan))));
+                    .setFailure(Failures.create(code, "refused").toBuilder().setIsTemporary(isTemporary))));
 
             var future = cluster.client.resend(List.of(TestCluster.createScan(0)), TIMEOUT);
             cluster.waitFor(future);
 
             assertThat(getErrorCode(future))
-                    .isEqualTo(
-                            code == ErrorCode.OUTSIDE_RETENTION && !namesFutureScan ? code : ErrorCode.OUTCOME_UNKNOWN);
+                    .isEqualTo(code == ErrorCode.OUTSIDE_RETENTION && !isTemporary ? code : ErrorCode.OUTCOME_UNKNOWN);
         }
     }
 
@@ -104,12 +104,26 @@ class ResendRefusalTest {
         cluster.setHandler(ResendRefusalTest::refuseWrite);
         cluster.get(index).handler = exchange -> exchange.respond(Response.newBuilder()
                 .setFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "ahead").toBuilder()
-                        .setNamesFutureScan(true)));
+                        .setIsTemporary(true)));
 
         var future = cluster.client.resend(List.of(TestCluster.createScan(0)), TIMEOUT);
         cluster.waitFor(future);
 
         assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, OUTSIDE_RETENTION", "7200, OUTCOME_UNKNOWN", "-172800, OUTCOME_UNKNOWN"})
+    void soleCoordinatorsRefusalIsPermanentOnlyIfTheClientsClockAgrees(long leadSeconds, ErrorCode expectedCode) {
+        var smallCluster = new TestCluster(1);
+        smallCluster.setHandler(exchange -> exchange.respond(Response.newBuilder()
+                .setFailure(Failures.create(ErrorCode.OUTSIDE_RETENTION, "expired").toBuilder()
+                        .setWallTimeMillis(smallCluster.clientNode.getLoop().wallTimeMillis() + 1_000 * leadSeconds))));
+
+        var future = smallCluster.client.resend(List.of(TestCluster.createScan(0)), TIMEOUT);
+        smallCluster.waitFor(future);
+
+        assertThat(getErrorCode(future)).isEqualTo(expectedCode);
     }
 
     @Test

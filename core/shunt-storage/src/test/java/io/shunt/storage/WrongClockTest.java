@@ -7,6 +7,7 @@ import static io.shunt.storage.TestCluster.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.retention.RetentionWindow;
@@ -15,6 +16,7 @@ import io.shunt.storage.store.StateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,26 @@ class WrongClockTest {
         cluster.get(0).node.getLoop().stepWallClock(-cluster.clockOffsetMillis);
         assertThat(cluster.read(0, range).status).isEqualTo(OUTSIDE_RETENTION);
         assertThat(cluster.readUnexpiredRows(0).status).isEqualTo(COMPLETE);
+    }
+
+    @Test
+    void refusalOfAResendByTheReplicasClocksIsTemporary() {
+        startCluster(2, 2);
+        cluster.clockOffsetMillis = -Duration.ofMinutes(20).toMillis();
+        cluster.restartAll();
+        List<Failure> failures = new ArrayList<>();
+
+        cluster.coordinator.getLoop().execute(() -> {
+            cluster.writer.writeWithinRetention(
+                    cluster.createScans(1), Duration.ofSeconds(1).toNanos(), failures::add);
+            cluster.writer.flush(0);
+        });
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(failures).singleElement().satisfies(failure -> {
+            assertThat(failure.getCode()).isEqualTo("OUTSIDE_RETENTION");
+            assertThat(failure.getIsTemporary()).isTrue();
+        });
     }
 
     @Test

@@ -157,7 +157,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         TimeRange range = window.getWritableRange();
         Failure refusal = checkAdmission(scans, range);
         if (refusal == null || !refusal.getCode().equals(ErrorCode.OUTSIDE_RETENTION.name())) {
-            startScanWrite(scans, refusal, timeoutNanos, onOutcome);
+            startScanWrite(scans, refusal, timeoutNanos, failure -> onOutcome.accept(markTemporary(failure)));
             return;
         }
         List<EncodedScan> retained = scans.stream()
@@ -167,7 +167,14 @@ public final class QuorumWriter implements Component, ScanWriter {
                 retained,
                 checkAdmission(retained, range),
                 timeoutNanos,
-                failure -> onOutcome.accept(failure == null ? refusal : failure));
+                failure -> onOutcome.accept(failure == null ? refusal : markTemporary(failure)));
+    }
+
+    /** The replicas' clocks can be wrong, so their refusal of a time that this node accepts is not final. */
+    private static @Nullable Failure markTemporary(@Nullable Failure failure) {
+        return failure != null && Failures.decodeCode(failure) == ErrorCode.OUTSIDE_RETENTION
+                ? failure.toBuilder().setIsTemporary(true).build()
+                : failure;
     }
 
     @Override

@@ -172,8 +172,11 @@ public final class StoreExecution {
 
     private void end(@Nullable Failure failure) {
         memory.release();
-        if (failure != null && isResend() && isOutsideRetention(failure) && hasFutureScan()) {
-            request.respond(Response.newBuilder().setFailure(failure.toBuilder().setNamesFutureScan(true)));
+        if (failure != null && isResend() && isOutsideRetention(failure)) {
+            request.respond(Response.newBuilder()
+                    .setFailure(failure.toBuilder()
+                            .setIsTemporary(failure.getIsTemporary() || hasFutureScan())
+                            .setWallTimeMillis(loop.wallTimeMillis())));
             return;
         }
         request.respond(
