@@ -130,3 +130,4 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Finishing a change of the replicas](decisions/seal-progress.md)
 - [The order of a scorer's settings](decisions/settings-order.md)
 - [Measuring where the time goes](decisions/time-profile.md)
+- [Repairs that end](decisions/repair-convergence.md)
