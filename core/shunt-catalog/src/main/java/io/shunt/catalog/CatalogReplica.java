@@ -208,14 +208,14 @@ public final class CatalogReplica implements Component {
             case FORWARDED_REQUEST -> requestServer.onRequest(sender, message.getForwardedRequest());
             case FETCH_VERSION -> versionServer.onFetch(sender, message.getFetchVersion());
             case GENERATION_PROBE -> {
-                replica.generations().getMonitor().onHeartbeat(sender, message.getSenderAddress(), known.topology());
+                replica.generations().getMonitor().onHeartbeat(sender, message, known.topology());
                 replica.generations().onProbe(sender, message.getGenerationProbe());
             }
             case REPLICA_CHECK -> replica.generations().getMonitor().onCheck(sender);
             case REPLICA_REPORT -> replica.generations().getMonitor().onReport(sender, message.getReplicaReport());
-            case LATER_GENERATION -> replica.generations().onLaterGeneration(message.getLaterGeneration());
+            case LATER_GENERATION -> replica.generations().onLaterGeneration(sender, message.getLaterGeneration());
             case STATE_COMPARISON_REQUEST -> {
-                replica.generations().getMonitor().onHeartbeat(sender, "", known.topology());
+                replica.generations().getMonitor().onHeartbeat(sender, message, known.topology());
                 replica.divergence().onRequest(sender, message.getStateComparisonRequest());
             }
             case STATE_COMPARISON_REPLY ->

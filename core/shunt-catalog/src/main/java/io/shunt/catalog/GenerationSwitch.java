@@ -163,7 +163,11 @@ public final class GenerationSwitch {
         }
     }
 
-    void onLaterGeneration(CatalogPosition position) {
+    void onLaterGeneration(Peer sender, CatalogPosition position) {
+        if (position.getTopology().getGeneration().getNumber() > getGeneration().getNumber()
+                && !isSuccessor(position.getTopology())) {
+            monitor.onForeignAnnouncement(sender);
+        }
         // The entries after a snapshot can include the seal, of which no other replica of the next generation has a
         // copy.
         if (isSwitching

@@ -41,6 +41,13 @@ final class ReplicaMonitor {
     private final AtomicInteger nextSealId;
     private final Map<String, Long> checkNanosById = new HashMap<>();
     private final Map<String, ReceivedReport> reportById = new ConcurrentHashMap<>();
+
+    /** The generation in each replica's last heartbeat. Its id is 0 after a comparison, and for an empty log. */
+    private final Map<String, CatalogGeneration> probedGenerationById = new ConcurrentHashMap<>();
+
+    /** When each peer has last announced a generation of another catalog than that of this replica's log. */
+    private final Map<String, Long> foreignAnnouncementNanosById = new HashMap<>();
+
     private String ownAddress = "";
 
     /** The report of a replica of 0.5.0 stands for its heartbeat, and has no address and no process id. */
@@ -59,7 +66,9 @@ final class ReplicaMonitor {
     }
 
     /** A running replica sends either probes or comparisons of its state. {@code topology} is the newest known one. */
-    void onHeartbeat(Peer sender, String senderAddress, Topology topology) {
+    void onHeartbeat(Peer sender, CatalogMessage heartbeat, Topology topology) {
+        probedGenerationById.put(sender.getId(), heartbeat.getGenerationProbe());
+        String senderAddress = heartbeat.getSenderAddress();
         long nowNanos = context.loop().nanoTime();
         if (!FeatureGate.V0_6.isOpen(sender)) {
             onReport(
@@ -83,8 +92,18 @@ final class ReplicaMonitor {
         }
     }
 
+    void onForeignAnnouncement(Peer sender) {
+        foreignAnnouncementNanosById.put(sender.getId(), context.loop().nanoTime());
+    }
+
     void onCheck(Peer sender) {
-        CatalogMessages.send(sender, CatalogMessage.newBuilder().setReplicaReport(createOwnReport()));
+        ReplicaReport.Builder report = createOwnReport().toBuilder();
+        Long announcementNanos = foreignAnnouncementNanosById.get(sender.getId());
+        if (announcementNanos != null && context.loop().nanoTime() - announcementNanos < REPORT_TIMEOUT_NANOS) {
+            // This replica would not follow the sender's next generation either.
+            report.clearWritableBytes();
+        }
+        CatalogMessages.send(sender, CatalogMessage.newBuilder().setReplicaReport(report));
     }
 
     void onReport(Peer sender, ReplicaReport report) {
@@ -116,7 +135,7 @@ final class ReplicaMonitor {
             ReplicaReport report = findRecentReport(replica);
             if (report == null) {
                 silentIds.add(replica.getId());
-            } else if (report.getWritableBytes() < requiredBytes) {
+            } else if (report.getWritableBytes() < requiredBytes || hasForeignGeneration(replica, state.topology())) {
                 unwritableIds.add(replica.getId());
             } else if (current.findMember(replica.getId()) == null && report.getProcessId() != 0) {
                 idSuffix = report.getProcessId();
@@ -131,12 +150,22 @@ final class ReplicaMonitor {
                                     : "; start %s first, and check their addresses and ports".formatted(silentIds),
                             unwritableIds.isEmpty()
                                     ? ""
-                                    : "; %s need a working log and %d free bytes"
+                                    : "; %s need a working log, no data of another cluster, and %d free bytes"
                                             .formatted(unwritableIds, requiredBytes)));
         }
         return Generations.createSealSuccessor(
                 state.topology(),
                 (long) nextSealId.getAndIncrement() << Integer.SIZE | Integer.toUnsignedLong(idSuffix));
+    }
+
+    /** A replica with a lower generation number gets an announcement, and compares the catalogs itself. */
+    private boolean hasForeignGeneration(Member replica, ClusterState topology) {
+        CatalogGeneration probed = probedGenerationById.get(replica.getId());
+        CatalogGeneration current = Generations.getGeneration(topology);
+        return probed != null
+                && probed.getId() != 0
+                && probed.getNumber() >= current.getNumber()
+                && !probed.equals(current);
     }
 
     private @Nullable ReplicaReport findRecentReport(Member replica) {

@@ -106,6 +106,12 @@ final class ScriptedLog implements ReplicatedLog {
         hasSeed = false;
     }
 
+    /** Gives a new replica the first generation's log of another cluster, which has no majority and never becomes ready. */
+    void setForeignLog(List<ByteString> commands) {
+        generation = new Generation(null, List.of(), new ArrayList<>(commands));
+        startIndex = Integer.MAX_VALUE;
+    }
+
     void holdApply() {
         setApplyLimit(appliedCount);
     }

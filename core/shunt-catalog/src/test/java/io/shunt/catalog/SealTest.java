@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Additions and removals of catalog replicas. */
 class SealTest {
@@ -129,6 +131,30 @@ class SealTest {
         misaddressed.getAddMemberBuilder().setAddress("catalog-3:7001");
 
         cluster.assertRefused(misaddressed.build(), ErrorCode.INVALID_ARGUMENT, "[catalog-2, catalog-3]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesASealWhoseMajorityNeedsAReplicaWithAnotherClustersLog(boolean hasEarlierSeal) {
+        if (hasEarlierSeal) {
+            cluster.callSuccessfully(createAddition("catalog-4"));
+            cluster.callSuccessfully(createRemoval("catalog-4"));
+        }
+        cluster.nodeById.get("catalog-2").crash();
+        cluster.clusterFile.addMembers(createAddition("catalog-3").getAddMember());
+        cluster.start("catalog-3");
+        cluster.getLog(3).setForeignLog(new TestCluster(1, 1, 2).log.commands);
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+        cluster.assertRefused(
+                createAddition("catalog-3"),
+                ErrorCode.INVALID_ARGUMENT,
+                "[catalog-3] need a working log, no data of another cluster");
+
+        cluster.restart("catalog-3");
+        cluster.getLog(3).excludeFromFirstGeneration();
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        cluster.callSuccessfully(createAddition("catalog-3"));
     }
 
     @Test
