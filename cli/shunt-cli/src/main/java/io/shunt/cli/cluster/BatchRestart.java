@@ -4,6 +4,7 @@ import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.NodeStatus;
@@ -22,8 +23,8 @@ final class BatchRestart {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** Coordinators and clients learn of a drain within this time, which also exceeds the age of a cached status. */
-    private static final Duration DRAIN_DELAY = Duration.ofSeconds(2);
+    /** It exceeds the age of a cached status. Coordinators and clients also learn of a drain within this time. */
+    static final Duration MAX_STATUS_AGE = Duration.ofSeconds(2);
 
     private final ShuntClient client;
     private final List<NodeStatus> nodes;
@@ -39,11 +40,7 @@ final class BatchRestart {
         this.client = client;
         this.nodes = nodes;
         this.timeout = timeout;
-        List<Member> members = WireClient.of(client)
-                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
-                .join()
-                .getTopology()
-                .getMembersList();
+        List<Member> members = readTopology(client).getMembersList();
         alreadyDrainedIds =
                 members.stream().filter(Member::getDraining).map(Member::getId).collect(Collectors.toSet());
         hasLastJoinWorker = members.stream()
@@ -55,28 +52,41 @@ final class BatchRestart {
         return role == NodeRole.RULE || role == NodeRole.MIXED;
     }
 
-    /** A failure or a signal also undoes the drain. */
-    void execute(NodeRestarter restarter) throws IOException, InterruptedException {
-        var shutdownHook = new Thread(() -> setDraining(false));
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
-        try (Closeable _ = () -> setDraining(false)) {
-            setDraining(true);
-            Thread.sleep(DRAIN_DELAY);
-            long startNanos = System.nanoTime();
-            restarter.restartNodes(nodes);
-            awaitRestart(startNanos);
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(shutdownHook);
-        }
+    static ClusterState readTopology(ShuntClient client) {
+        return WireClient.of(client)
+                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), REQUEST_TIMEOUT)
+                .join()
+                .getTopology();
     }
 
-    /** A node that the operator had drained stays so. A catalog replica hands over its leadership when it stops. */
-    private void setDraining(boolean isDraining) {
-        List<String> nodeIds = nodes.stream()
+    /** Returns the ready nodes. A failure or a signal also undoes the drain. After a kill, the next command does. */
+    List<NodeStatus> execute(NodeRestarter restarter, DrainRecords records) throws IOException, InterruptedException {
+        // A node that the operator had drained stays so. A catalog replica hands over its leadership when it stops.
+        List<String> drainedIds = nodes.stream()
                 .filter(node -> node.getRole() != NodeRole.CATALOG && !alreadyDrainedIds.contains(node.getId()))
                 .filter(node -> !(hasLastJoinWorker && isJoinWorker(node.getRole())))
                 .map(NodeStatus::getId)
                 .toList();
+        try (DrainRecords.LockedRecord record = records.createRecord(drainedIds)) {
+            Runnable undoDrain = () -> {
+                setDraining(client, drainedIds, false);
+                var _ = record.file().toFile().delete();
+            };
+            var shutdownHook = new Thread(undoDrain);
+            Runtime.getRuntime().addShutdownHook(shutdownHook);
+            try (Closeable _ = undoDrain::run) {
+                setDraining(client, drainedIds, true);
+                Thread.sleep(MAX_STATUS_AGE);
+                long startNanos = System.nanoTime();
+                restarter.restartNodes(nodes);
+                return awaitRestart(startNanos);
+            } finally {
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            }
+        }
+    }
+
+    static void setDraining(ShuntClient client, List<String> nodeIds, boolean isDraining) {
         if (!nodeIds.isEmpty()) {
             var draining = SetDraining.newBuilder()
                     .setNodeId(nodeIds.getFirst())
@@ -89,29 +99,28 @@ final class BatchRestart {
         }
     }
 
-    private void awaitRestart(long startNanos) throws IOException, InterruptedException {
+    private List<NodeStatus> awaitRestart(long startNanos) throws IOException, InterruptedException {
+        Set<String> nodeIds = nodes.stream().map(NodeStatus::getId).collect(Collectors.toSet());
         while (true) {
             Thread.sleep(POLL_INTERVAL);
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-            List<String> problems = listProblems(elapsed);
-            if (problems.isEmpty()) {
-                return;
+            List<String> problems;
+            try {
+                List<NodeStatus> statuses = StatusCommand.readStatus(client).getNodesList().stream()
+                        .filter(node -> nodeIds.contains(node.getId()))
+                        .toList();
+                problems = statuses.stream()
+                        .flatMap(node -> findProblem(node, elapsed).stream())
+                        .toList();
+                if (problems.isEmpty()) {
+                    return statuses;
+                }
+            } catch (CompletionException e) {
+                problems = List.of("no coordinator returns the status: " + e.getMessage());
             }
             if (elapsed.compareTo(timeout) > 0) {
                 throw new IOException("after %d s, %s".formatted(timeout.toSeconds(), String.join("; ", problems)));
             }
-        }
-    }
-
-    private List<String> listProblems(Duration elapsed) {
-        Set<String> nodeIds = nodes.stream().map(NodeStatus::getId).collect(Collectors.toSet());
-        try {
-            return StatusCommand.readStatus(client).getNodesList().stream()
-                    .filter(node -> nodeIds.contains(node.getId()))
-                    .flatMap(node -> findProblem(node, elapsed).stream())
-                    .toList();
-        } catch (CompletionException e) {
-            return List.of("no coordinator returns the status: " + e.getMessage());
         }
     }
 

@@ -4,8 +4,8 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
-import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.FleetStatus;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,6 +32,9 @@ final class RollingRestart {
 
     /** One bad row can interrupt a worker's scoring for a moment. */
     private static final int MAX_SCORING_POLL_COUNT = 5;
+
+    /** One missed reply makes a node unreachable, and a peer's restart can make it unready for a moment. */
+    private static final int MAX_HEALTH_POLL_COUNT = 15;
 
     @Parameters(paramLabel = "NODE", description = "Default: every reachable node.")
     private List<String> nodeIds = List.of();
@@ -107,27 +110,58 @@ final class RollingRestart {
                     "expected --max-unavailable from 0 to 100, --pause and --max-miss-increase of at least 0, and --timeout of at least 1");
         }
         try (ShuntClient client = connection.createClient()) {
+            var records = new DrainRecords(
+                    getStateDirectory(), BatchRestart.readTopology(client).getCatalogId());
+            if (!isDryRun) {
+                records.undoAbandonedDrains(ids -> undoDrain(client, ids));
+            }
             FleetStatus status = readCurrentStatus(client);
             goal.checkCluster(status);
             Set<String> selectedIds = selectNodes(status, goal);
+            printDrains(status);
             RestartPlanner planner = createPlanner(client, status);
             checkNoOutage(planner, selectedIds);
             if (isDryRun) {
                 planner.planBatches(selectedIds).forEach(batch -> getOut().println(String.join(" ", batch)));
                 return null;
             }
-            restartNodes(client, selectedIds, goal, new MissRateGuard(status, maxMissIncreasePercent / 100));
+            restartNodes(client, selectedIds, goal, new MissRateGuard(status, maxMissIncreasePercent / 100), records);
             return readCurrentStatus(client);
         }
     }
 
+    private Path getStateDirectory() {
+        Path clusterDirectory = connection.getDirectory();
+        if (clusterDirectory != null) {
+            return clusterDirectory;
+        }
+        String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+        return stateHome.isEmpty()
+                ? Path.of(System.getProperty("user.home"), ".local/state/shunt")
+                : Path.of(stateHome, "shunt");
+    }
+
+    private void undoDrain(ShuntClient client, List<String> recordedIds) {
+        List<String> drainedIds = BatchRestart.readTopology(client).getMembersList().stream()
+                .filter(Member::getDraining)
+                .map(Member::getId)
+                .filter(recordedIds::contains)
+                .toList();
+        BatchRestart.setDraining(client, drainedIds, false);
+        drainedIds.forEach(id -> getOut().println("Undid an interrupted command's drain of " + id));
+    }
+
+    /** A command that was killed on another machine has left no record here. */
+    private void printDrains(FleetStatus status) {
+        status.getNodesList().stream()
+                .filter(node -> !isDryRun && node.getHealth() == NodeStatus.Health.DRAINING)
+                .forEach(node -> getOut().printf(
+                                "%s stays drained until you run: shunt node drain %1$s --undo%n", node.getId()));
+    }
+
     /** A coordinator can lack the last drain, or its undoing, for a second. */
     private FleetStatus readCurrentStatus(ShuntClient client) throws IOException, InterruptedException {
-        long epoch = WireClient.of(client)
-                .callCatalog(CatalogRequest.newBuilder().setGetTopology(true).build(), DISCOVERY_TIMEOUT)
-                .join()
-                .getTopology()
-                .getEpoch();
+        long epoch = BatchRestart.readTopology(client).getEpoch();
         return awaitStatus(() -> StatusCommand.readStatus(client), epoch, getTimeout());
     }
 
@@ -166,12 +200,14 @@ final class RollingRestart {
     }
 
     /** Plans each batch on a fresh status, so a node that fails meanwhile delays the batches that depend on it. */
-    private void restartNodes(ShuntClient client, Set<String> selectedIds, Goal goal, MissRateGuard guard)
+    private void restartNodes(
+            ShuntClient client, Set<String> selectedIds, Goal goal, MissRateGuard guard, DrainRecords records)
             throws IOException, InterruptedException {
         NodeRestarter restarter = createRestarter();
         Set<String> pendingIds = new TreeSet<>(selectedIds);
         long startNanos = System.nanoTime();
         long progressNanos = startNanos;
+        var restartedNodes = new RestartedNodes();
         while (!pendingIds.isEmpty()) {
             FleetStatus status = readCurrentStatus(client);
             pendingIds.retainAll(
@@ -193,7 +229,9 @@ final class RollingRestart {
             List<NodeStatus> nodes = status.getNodesList().stream()
                     .filter(node -> batch.contains(node.getId()))
                     .toList();
-            new BatchRestart(client, nodes, getTimeout()).execute(restarter);
+            new BatchRestart(client, nodes, getTimeout())
+                    .execute(restarter, records)
+                    .forEach(node -> restartedNodes.recordUptime(node, System.nanoTime()));
             batch.forEach(pendingIds::remove);
             getOut().printf(
                             "Restarted %d of %d nodes in %.0f s%n",
@@ -202,7 +240,7 @@ final class RollingRestart {
                             (System.nanoTime() - startNanos) / 1e9);
             Thread.sleep(Duration.ofSeconds(pauseSeconds));
             checkScoring(client, batch);
-            FleetStatus laterStatus = readCurrentStatus(client);
+            FleetStatus laterStatus = awaitHealthyStatus(client, restartedNodes, pendingIds.size());
             Optional<String> problem = laterStatus.getNodesList().stream()
                     .filter(node -> batch.contains(node.getId()))
                     .flatMap(node -> goal.findProblem(node).stream())
@@ -212,6 +250,25 @@ final class RollingRestart {
                 throw new IOException("stopped with %d nodes left: %s".formatted(pendingIds.size(), problem.get()));
             }
             progressNanos = System.nanoTime();
+        }
+    }
+
+    /** A bad build or setting may crash a node only once it takes work, so this covers the earlier batches too. */
+    private FleetStatus awaitHealthyStatus(ShuntClient client, RestartedNodes restartedNodes, int pendingCount)
+            throws IOException, InterruptedException {
+        for (int pollCount = 1; ; pollCount++) {
+            long requestedAtNanos = System.nanoTime();
+            FleetStatus status = readCurrentStatus(client);
+            List<String> problems = restartedNodes.listProblems(status, requestedAtNanos);
+            if (problems.isEmpty()) {
+                restartedNodes.refreshUptimes(status, System.nanoTime());
+                return status;
+            }
+            if (pollCount == MAX_HEALTH_POLL_COUNT) {
+                throw new IOException(
+                        "stopped with %d nodes left: %s".formatted(pendingCount, String.join("; ", problems)));
+            }
+            Thread.sleep(POLL_INTERVAL);
         }
     }
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code shunt cluster upgrade}. The nodes' builds are its only state, so repeating it resumes it. */
+/** {@code shunt cluster upgrade}. Repeating it resumes it, because it skips the nodes that have the build. */
 @Command(
         name = "upgrade",
         description = {
@@ -59,8 +59,7 @@ final class UpgradeCommand implements Callable<Integer> {
 
         @Override
         public Optional<String> findProblem(NodeStatus node) {
-            // A node that has become unreachable reports no build, and the summary lists it.
-            return isReached(node) || node.getHealth() == NodeStatus.Health.UNREACHABLE
+            return isReached(node)
                     ? Optional.empty()
                     : Optional.of("%s has build=%s after its restart, expected %s; install that archive on its machine"
                             .formatted(node.getId(), node.getBuild(), build));

@@ -111,6 +111,22 @@ class RollingRestartIT {
     }
 
     @Test
+    void upgradeCommandUndoesTheDrainOfAKilledCommand() throws IOException {
+        String build = StatusCommand.readStatus(CLUSTER.getClient()).getNodes(0).getBuild();
+        long catalogId = BatchRestart.readTopology(CLUSTER.getClient()).getCatalogId();
+        new DrainRecords(CLUSTER.getDirectory().getProcessFile().resolveSibling(""), catalogId)
+                .createRecord(List.of("rule-0", "removed-0"))
+                .close();
+        CLUSTER.run("node", "drain", "rule-0");
+
+        assertThat(CLUSTER.run("cluster", "upgrade", "--build=" + build).output())
+                .contains("drain of rule-0");
+
+        TestCluster.waitUntilAsserted(
+                () -> assertThat(CLUSTER.run("status").output()).contains("10 ready"));
+    }
+
+    @Test
     void upgradeCommandSkipsNodesOfItsBuildAndStopsAtANodeThatReturnsWithAnother() throws IOException {
         List<Long> previousPids = listPids();
         String build = StatusCommand.readStatus(CLUSTER.getClient()).getNodes(0).getBuild();
