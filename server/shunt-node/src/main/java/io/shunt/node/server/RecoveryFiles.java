@@ -9,8 +9,11 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.protocol.wire.RecoveryResult;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -25,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryFiles {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryFiles.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** A replica of 0.5.0 does not delete an earlier result, so the command must do that within {@link #POLL_INTERVAL}. */
+    private static final Duration RESULT_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final Path requestFile;
     private final Path resultFile;
@@ -46,6 +52,36 @@ public final class RecoveryFiles {
             throw ShuntException.invalidArgument(
                     directory + " does not exist; pass the data directory of a running catalog replica");
         }
+        Path lockFile = directory.resolve("recover.lock");
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (!tryLock(channel)) {
+                throw ShuntException.invalidArgument(
+                        "another shunt catalog recover is running on " + directory + "; wait until it ends");
+            }
+            Files.setOwner(lockFile, Files.getOwner(directory));
+            var withdrawalHook = new Thread(() -> {
+                var _ = requestFile.toFile().delete();
+            });
+            Runtime.getRuntime().addShutdownHook(withdrawalHook);
+            try {
+                return exchangeFiles(directory, request, acceptTimeout, resultTimeout);
+            } finally {
+                Runtime.getRuntime().removeShutdownHook(withdrawalHook);
+            }
+        }
+    }
+
+    private static boolean tryLock(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
+        }
+    }
+
+    private RecoveryResult exchangeFiles(
+            Path directory, RecoveryRequest request, Duration acceptTimeout, Duration resultTimeout)
+            throws IOException, InterruptedException {
         Files.deleteIfExists(resultFile);
         long expiryMillis = System.currentTimeMillis() + acceptTimeout.toMillis();
         DurableFiles.replace(requestFile, temporaryFile -> {
@@ -56,7 +92,7 @@ public final class RecoveryFiles {
         });
         long deadlineNanos =
                 System.nanoTime() + acceptTimeout.plus(resultTimeout).toNanos();
-        while (Files.notExists(resultFile)) {
+        while (!hasOwnResult()) {
             if (System.currentTimeMillis() > expiryMillis && Files.deleteIfExists(requestFile)) {
                 return createExpiryRefusal();
             }
@@ -65,11 +101,24 @@ public final class RecoveryFiles {
                         ErrorCode.OUTCOME_UNKNOWN,
                         "the replica has read the request, but has not answered; see its log");
             }
-            Thread.sleep(POLL_INTERVAL);
+            Thread.sleep(RESULT_POLL_INTERVAL);
         }
         RecoveryResult result = RecoveryResult.parseFrom(Files.readAllBytes(resultFile));
         Files.delete(resultFile);
         return result;
+    }
+
+    /** The replica answers one request before it takes the next, so a result beside the request is that of an interrupted command. */
+    private boolean hasOwnResult() throws IOException {
+        if (Files.notExists(resultFile)) {
+            return false;
+        }
+        if (Files.exists(requestFile)) {
+            Files.deleteIfExists(resultFile);
+            return false;
+        }
+        // The replica may have deleted an earlier result and taken the request since the first check.
+        return Files.exists(resultFile);
     }
 
     /** Polls for requests until the process ends. */
@@ -96,11 +145,12 @@ public final class RecoveryFiles {
                 });
     }
 
-    /** Deletes the request before it runs, so that it runs at most once. An interrupted command's request expires. */
+    /** Deletes the request before it runs, so that it runs at most once. A killed command's request expires. */
     private Optional<RecoveryRequest> takeRequest() throws IOException {
         if (!Files.exists(requestFile)) {
             return Optional.empty();
         }
+        Files.deleteIfExists(resultFile);
         byte[] content = Files.readAllBytes(requestFile);
         Files.delete(requestFile);
         RecoveryRequest request = RecoveryRequest.parseFrom(content);
