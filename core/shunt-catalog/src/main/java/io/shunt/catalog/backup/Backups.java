@@ -34,6 +34,7 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Splits the catalog into backup pages, and turns pages into commands. */
 public final class Backups {
@@ -290,9 +291,18 @@ public final class Backups {
         if (hasSurvivors(current, backup.getEpoch(), backupVersion)
                 && options.equals(RestoreOptions.getDefaultInstance())) {
             // A new epoch makes the replicas announce the version at once.
-            ClusterState next =
-                    current.toBuilder().setEpoch(current.getEpoch() + 1).build();
-            return isBackupKnown ? next : SettingChanges.restoreSettings(current, next, backup, wallTimeMillis);
+            ClusterState.Builder next = current.toBuilder().setEpoch(current.getEpoch() + 1);
+            if (isBackupKnown) {
+                return next.build();
+            }
+            if (lineage.getIsForced()) {
+                if (!retiresStations(current, backup)) {
+                    restoreStations(next, backup);
+                }
+                Lineages.continueLineage(next, backup, backupVersion, backupVersion);
+                next.getLineageBuilder().setIsForced(true);
+            }
+            return SettingChanges.restoreSettings(current, next.build(), backup, wallTimeMillis);
         }
         if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
             throw createMissingFloorError();
@@ -359,17 +369,20 @@ public final class Backups {
                 .filter(node -> current.findMember(node.getId()) == null)
                 .toList();
         boolean hasSameNodes = missingNodes.isEmpty() || !Collections.disjoint(intakeNodes, topology.getMembersList());
-        boolean awaitsRestore = topology.getLineage().getAwaitsRestore();
+        CatalogLineage lineage = topology.getLineage();
+        // A forced recovery may have taken a group from the cluster file while its members were down.
+        Predicate<ReplicaGroup> isProvisional = group ->
+                lineage.getAwaitsRestore() || (lineage.getIsForced() && !current.isGroupStarted(group.getId()));
         // Surviving disks need the later configuration of a group. New disks keep the one that they have started.
         List<ReplicaGroup> groups = backup.getGroupsList().stream()
                 .map(stored -> topology.getGroupsList().stream()
                         .filter(group -> GroupChanges.isLaterConfiguration(group, stored)
-                                || (!awaitsRestore && GroupChanges.isLaterConfiguration(stored, group)))
+                                || (!isProvisional.test(group) && GroupChanges.isLaterConfiguration(stored, group)))
                         .findFirst()
                         .orElse(stored))
                 .toList();
         // Surviving disks have the backup's groups even if the cluster file's were generated again.
-        if (hasSameNodes && (awaitsRestore || groups.containsAll(topology.getGroupsList()))) {
+        if (hasSameNodes && topology.getGroupsList().stream().allMatch(isProvisional.or(groups::contains))) {
             topology.addAllMembers(missingNodes).clearGroups().addAllGroups(groups);
         }
         TopologyChanges.placeNewStations(topology);
