@@ -283,6 +283,22 @@ class DiskFaultTest {
     }
 
     @Test
+    void isUnreadyWhileASyncIsBlocked() {
+        Intake intake = cluster.get(0);
+        intake.syncNanos = SECONDS.toNanos(30);
+        cluster.store(cluster.createScans(5));
+
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(intake.replica.getUnreadyReason()).isNull();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(intake.replica.getUnreadyReason()).contains("the disk does not answer");
+
+        intake.syncNanos = MILLISECONDS.toNanos(1);
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(intake.replica.getUnreadyReason()).isNull();
+    }
+
+    @Test
     void boundsItsMemoryWhileASyncIsBlockedAndRepairsWhatItDropped() {
         Intake intake = cluster.get(0);
         intake.syncNanos = SECONDS.toNanos(20);
