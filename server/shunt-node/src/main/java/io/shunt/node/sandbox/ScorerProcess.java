@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -127,6 +128,16 @@ final class ScorerProcess {
         } catch (IOException e) {
             deleteDirectory();
             throw e;
+        }
+        raiseOomScore();
+    }
+
+    /** Without this, a kernel that is out of memory kills the worker, which is the larger process. */
+    private void raiseOomScore() {
+        try {
+            Files.writeString(Path.of("/proc/%d/oom_score_adj".formatted(process.pid())), "1000");
+        } catch (IOException e) {
+            LOG.warn("Cannot set oom_score_adj of the scorer process with pid={}: {}", process.pid(), e.toString());
         }
     }
 

@@ -144,6 +144,15 @@ class ProcessSandboxTest {
     }
 
     @Test
+    void kernelKillsTheScorerProcessFirstWhenOutOfMemory() throws IOException {
+        try (ProcessSandbox sandbox = openHaltingSandbox()) {
+            Path file = Path.of("/proc/%d/oom_score_adj".formatted(computeScore(sandbox, "sound")));
+
+            assertThat(Files.readString(file).strip()).isEqualTo("1000");
+        }
+    }
+
+    @Test
     void processWithoutCallsBecomesTheStandbyAfterAFailover() throws IOException {
         try (ProcessSandbox sandbox = openHaltingSandbox()) {
             List<Integer> processIds = new ArrayList<>();
