@@ -19,8 +19,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -149,24 +151,41 @@ final class WorksheetParser {
 
     private void parseConditionalFormats(XMLStreamReader xml, List<ConditionalFormat> formats)
             throws XMLStreamException {
+        // In the sheet's extension list, the references are an element after the rules, and a rule contains its format.
         String references = getAttribute(xml, "sqref", "");
+        List<Function<String, ConditionalFormat>> rules = new ArrayList<>();
         while (findNextElement(xml, "conditionalFormatting")) {
-            String format = xml.getLocalName().equals("cfRule")
-                    ? findDifferentialFormat(Integer.parseInt(getAttribute(xml, "dxfId", "-1")))
-                    : null;
-            // An error is refused anyway, and a blank cell has no value to hide.
-            if (format != null
-                    && !references.isBlank()
-                    && !getAttribute(xml, "type", "").matches("containsErrors|containsBlanks")) {
-                String operatorName =
-                        getAttribute(xml, "type", "").equals("cellIs") ? getAttribute(xml, "operator", "") : "";
-                String formula =
-                        findNextElement(xml, "cfRule") && xml.getLocalName().equals("formula")
-                                ? xml.getElementText()
-                                : "";
-                formats.add(ConditionalFormat.parse(references, format, operatorName, formula));
+            switch (xml.getLocalName()) {
+                case "sqref" -> references = xml.getElementText();
+                case "cfRule" -> parseConditionalRule(xml).ifPresent(rules::add);
+                default -> {}
             }
         }
+        if (!references.isBlank()) {
+            for (Function<String, ConditionalFormat> rule : rules) {
+                formats.add(rule.apply(references));
+            }
+        }
+    }
+
+    /** Returns the rule as a function of its references, unless it sets no number format that can hide a value. */
+    private Optional<Function<String, ConditionalFormat>> parseConditionalRule(XMLStreamReader xml)
+            throws XMLStreamException {
+        String type = getAttribute(xml, "type", "");
+        String operatorName = type.equals("cellIs") ? getAttribute(xml, "operator", "") : "";
+        String format = findDifferentialFormat(Integer.parseInt(getAttribute(xml, "dxfId", "-1")));
+        List<String> formulas = new ArrayList<>();
+        while (findNextElement(xml, "cfRule")) {
+            switch (xml.getLocalName()) {
+                case "formula", "f" -> formulas.add(xml.getElementText());
+                case "numFmt" -> format = getAttribute(xml, "formatCode", "General");
+                default -> {}
+            }
+        }
+        String formula = formulas.isEmpty() ? "" : formulas.getFirst();
+        // An error is refused anyway, and a blank cell has no value to hide.
+        return Optional.ofNullable(type.matches("containsErrors|containsBlanks") ? null : format)
+                .map(code -> references -> ConditionalFormat.parse(references, code, operatorName, formula));
     }
 
     private @Nullable String findDifferentialFormat(int index) {

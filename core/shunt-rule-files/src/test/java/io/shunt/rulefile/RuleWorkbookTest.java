@@ -178,6 +178,18 @@ class RuleWorkbookTest {
     }
 
     @Test
+    void rejectsNumberThatAFormatOfTheExtensionListMayHide() throws IOException {
+        byte[] workbook = replaceXml(createWithNumber("max_value_cents", 2500, "0"), "</worksheet>", """
+                <extLst><ext xmlns:x14="urn:x14" xmlns:xm="urn:xm"><x14:conditionalFormattings><x14:conditionalFormatting>
+                <x14:cfRule type="expression"><xm:f>Settings!A1=0</xm:f><x14:dxf><numFmt formatCode=";;;"/></x14:dxf></x14:cfRule>
+                <xm:sqref>D2:D9</xm:sqref></x14:conditionalFormatting></x14:conditionalFormattings></ext></extLst></worksheet>
+                """);
+
+        assertThatThrownBy(() -> readValues(workbook, "max_value_cents"))
+                .hasMessageContainingAll("cell D2", "conditional format");
+    }
+
+    @Test
     void rejectsZeroThatTheSheetHidesUnlessItIsANote() throws IOException {
         Consumer<Worksheet> editor = sheet -> sheet.value(1, 3, 0);
         byte[] condition = replaceXml(createWorkbook("party", editor), "<sheetView ", "<sheetView showZeros=\"0\" ");
