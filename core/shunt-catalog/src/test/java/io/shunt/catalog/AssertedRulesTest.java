@@ -264,6 +264,55 @@ class AssertedRulesTest {
     }
 
     @Test
+    void editedRowOfASourcesExportRepeatsItsRule() {
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        String digest = getRules().digest();
+        long version = fixture.callSuccessfully(createFeed("a", "b"), BOB).getVersion();
+
+        fixture.callSuccessfully(editOptions(createFeed("a", "b"), options -> options.setBaseDigest(digest)), ALICE);
+
+        assertConflict(encodeChange(RuleChange.revertVersion(version)), "repeated");
+        assertConflict(createFeed("a"), "\"b\"");
+        fixture.callSuccessfully(createFeed("b"), BOB);
+    }
+
+    @Test
+    void exportOfTheFeedsTokenIsNotTheFeedsFile() {
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        fixture.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), ALICE);
+        String digest = getRules().digest();
+
+        fixture.callSuccessfully(
+                editOptions(createFeed("a", "manual", "c"), options -> options.setBaseDigest(digest)), BOB);
+
+        assertConflict(createFeed("a"), "changed \"manual\"");
+    }
+
+    @Test
+    void exportOfAnotherCatalogDropsOnlyWhatFilesListed() {
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        fixture.callSuccessfully(createForeignExport("a", "b"), ALICE);
+        assertConflict(createFeed("a"), "changed \"b\"");
+
+        fixture.callSuccessfully(createForeignExport("a", "b", "c"), BOB);
+        fixture.callSuccessfully(createForeignExport("a", "b"), BOB);
+        fixture.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), BOB);
+        assertConflict(createForeignExport("a", "b"), "changed \"manual\"");
+    }
+
+    @Test
+    void proposedFeedFileWithoutADiffAdoptsARestoredRule() {
+        cluster.callSuccessfully(createFeed("a", "b"));
+        long version = cluster.callSuccessfully(createFeed("a")).getVersion();
+        fixture.callSuccessfully(encodeChange(RuleChange.revertVersion(version)), BOB);
+
+        fixture.approve(fixture.propose(createFeed("a", "b"), null));
+        fixture.approve(fixture.propose(createFeed("a", "c"), null));
+
+        assertThat(getRules().rules()).extracting(Rule::id).contains("c").doesNotContain("b");
+    }
+
+    @Test
     void feedConflictsWithABanThatAnotherTokenRestored() {
         fixture.callSuccessfully(createFeed("a", "b"), BOB);
         long version = fixture.callSuccessfully(createFeed("a"), BOB).getVersion();
@@ -385,6 +434,10 @@ class AssertedRulesTest {
 
     private static CatalogRequest createFeed(String... ids) {
         return encodeChange(RuleChange.replaceSource("feed", createRules(ids)));
+    }
+
+    private static CatalogRequest createForeignExport(String... ids) {
+        return editOptions(createFeed(ids), options -> options.setBaseDigest("0123456789abcdef"));
     }
 
     private static List<Rule> createRules(String... ids) {

@@ -1,6 +1,7 @@
 package io.shunt.catalog.history;
 
 import com.google.protobuf.ByteString;
+import io.shunt.catalog.history.ResolvedChange.FileOrigin;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /**
  * Encodes what a change asserts beyond its diff. A proposal stores every asserted rule that its base already had. A version
- * stores only the <i>repeated</i> rules, which an edit or a merge named, so that a feed's daily import conflicts with nothing
+ * stores only the <i>repeated</i> rules, which an edit named or an export's author edited, so that a feed's daily import conflicts with nothing
  * that concerns single rules. See journal/decisions/asserted-rules.md.
  */
 final class ChangeIntents {
@@ -24,7 +25,9 @@ final class ChangeIntents {
         return ChangeIntent.newBuilder()
                 .setKind(change.getKind())
                 .setBaseVersion(change.getKind() == ChangeIntent.Kind.KIND_REPLACEMENT ? baseVersion : 0)
-                .setIsExport(change.isExport())
+                .setIsExport(change.getFileOrigin() != FileOrigin.NO_EXPORT)
+                .setHasUnknownBase(change.getFileOrigin() == FileOrigin.UNKNOWN_EXPORT)
+                .setRepeatedIds(encodeIds(change.getRepeatedIds()))
                 .setSource(options.getSource())
                 .setAllowMassDelete(options.getAllowMassDelete())
                 .setUnchangedIds(encodeIds(change.getUnchangedIds()))
@@ -34,10 +37,11 @@ final class ChangeIntents {
     /** Returns the part of {@code intent} that a version of {@code author} stores. */
     static ChangeIntent reduceForVersion(ChangeBase base, ChangeIntent intent, String author) {
         List<String> ids = listRepeatedIds(intent);
-        boolean isSmall = intent.getUnchangedIds().size() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
+        boolean isSmall = encodeIds(ids).size() <= HistoryLimits.MAX_SMALL_DELTA_BYTES;
         Collection<String> storedIds = isSmall || ids.isEmpty() ? ids : removeRecordedIds(base, ids, author);
         return intent.toBuilder()
                 .setUnchangedIds(encodeIds(storedIds))
+                .setRepeatedIds(intent.getRepeatedIds().isEmpty() ? ByteString.EMPTY : encodeIds(storedIds))
                 .setOmitsRepeatedIds(storedIds.size() < ids.size())
                 .build();
     }
@@ -77,7 +81,7 @@ final class ChangeIntents {
     static List<String> listRepeatedIds(ChangeIntent intent) {
         return intent.getKind() == ChangeIntent.Kind.KIND_EDIT || intent.getKind() == ChangeIntent.Kind.KIND_MERGE
                 ? listUnchangedIds(intent)
-                : List.of();
+                : CatalogCodec.parse(RuleIds.parser(), intent.getRepeatedIds()).getIdsList();
     }
 
     /** Returns whether the change asserted all rules of {@code source}, which is empty for the rules without one. */

@@ -44,6 +44,7 @@ public record HistoryLimits(long maxBytes) {
         VersionInfo info = version.getInfo();
         boolean isSmall = version.getDelta().size()
                         + version.getIntent().getUnchangedIds().size()
+                        + version.getIntent().getRepeatedIds().size()
                 <= MAX_SMALL_DELTA_BYTES;
         boolean isSmallAddition =
                 isSmall && info.getAddedCount() > 0 && info.getModifiedCount() + info.getDeletedCount() == 0;

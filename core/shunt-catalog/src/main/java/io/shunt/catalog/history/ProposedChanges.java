@@ -134,15 +134,20 @@ public final class ProposedChanges {
     }
 
     /**
-     * Returns whether a change without a diff still needs a proposal: it repeats a rule that another token wrote last, or an open or
+     * Returns whether a change without a diff still needs a proposal: it repeats a rule that another token wrote last, it is a feed's first file to list such a rule, or an open or
      * scheduled proposal would change one of its unchanged rules.
      */
     public static boolean needsProposal(
             CatalogState state, RuleTable table, ChangeIntent intent, String author, ChangeCache cache) {
         List<String> repeatedIds = ChangeIntents.listRepeatedIds(intent);
-        if (!repeatedIds.isEmpty() && FeatureGate.V0_6.isOpen(state.topology())) {
+        boolean isFeedFile = intent.getKind() == ChangeIntent.Kind.KIND_REPLACEMENT
+                && !intent.getSource().isEmpty()
+                && !intent.getIsExport();
+        if ((isFeedFile || !repeatedIds.isEmpty()) && FeatureGate.V0_6.isOpen(state.topology())) {
             var base = new ChangeBase(state, state.headVersion(), table.getTable(state, state.headVersion()), cache);
-            if (base.hasLastWriteByOthers(author, repeatedIds)) {
+            if (isFeedFile
+                    ? UnseenBans.listsUnseenRule(base, intent, author)
+                    : base.hasLastWriteByOthers(author, repeatedIds)) {
                 return true;
             }
         }

@@ -1,6 +1,7 @@
 package io.shunt.catalog.history;
 
 import com.google.protobuf.ByteString;
+import io.shunt.catalog.history.ResolvedChange.FileOrigin;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.ChangeRules;
@@ -43,8 +44,8 @@ final class ReplacementResolver {
     /** Adds the replacement's diff and conflicts to the change. */
     void resolveReplacement(String author) {
         change.setKind(isMerge() ? ChangeIntent.Kind.KIND_MERGE : ChangeIntent.Kind.KIND_REPLACEMENT);
-        if (exportedVersion != null) {
-            change.markExport();
+        if (!options.getBaseDigest().isEmpty()) {
+            change.setFileOrigin(exportedVersion == null ? FileOrigin.UNKNOWN_EXPORT : FileOrigin.KNOWN_EXPORT);
         }
         if (requestedById.values().stream().allMatch(this::hasOtherSource)) {
             change.markEmptyFile();
@@ -75,6 +76,9 @@ final class ReplacementResolver {
         if (isEquivalent(requested, current)) {
             if (!hasOtherSource(requested)) {
                 change.putRule(id, current);
+                if (!isMerge() && !isEquivalent(requested, ancestor.findRule(id))) {
+                    change.addRepeatedId(id);
+                }
             }
             return;
         }

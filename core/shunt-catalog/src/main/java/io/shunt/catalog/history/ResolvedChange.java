@@ -30,7 +30,8 @@ final class ResolvedChange {
     private ChangeIntent.Kind kind = ChangeIntent.Kind.KIND_EDIT;
     private boolean dependsOnOtherRules;
     private boolean isEmptyFile;
-    private boolean isExport;
+    private FileOrigin fileOrigin = FileOrigin.NO_EXPORT;
+    private final List<String> repeatedIds = new ArrayList<>();
 
     ResolvedChange(RuleTable base) {
         this.base = base;
@@ -98,13 +99,28 @@ final class ResolvedChange {
         return isEmptyFile;
     }
 
-    /** Records that a replacement has the digest of a version. */
-    void markExport() {
-        isExport = true;
+    /** What the {@code base_digest} of a replacement says about its file. */
+    enum FileOrigin {
+        NO_EXPORT,
+        KNOWN_EXPORT,
+        UNKNOWN_EXPORT
     }
 
-    boolean isExport() {
-        return isExport;
+    void setFileOrigin(FileOrigin fileOrigin) {
+        this.fileOrigin = fileOrigin;
+    }
+
+    FileOrigin getFileOrigin() {
+        return fileOrigin;
+    }
+
+    /** Records that a source's export has an edited row which equals the current rule. */
+    void addRepeatedId(String id) {
+        repeatedIds.add(id);
+    }
+
+    List<String> getRepeatedIds() {
+        return repeatedIds;
     }
 
     List<String> getConflicts() {

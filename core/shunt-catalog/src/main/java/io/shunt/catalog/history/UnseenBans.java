@@ -1,6 +1,7 @@
 package io.shunt.catalog.history;
 
 import io.shunt.api.Rule;
+import io.shunt.catalog.history.ResolvedChange.FileOrigin;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.ChangeIntent;
 import io.shunt.protocol.wire.StoredVersion;
@@ -74,24 +75,12 @@ final class UnseenBans {
             String source,
             @Nullable VersionInfo exportedVersion,
             String author) {
-        boolean isExport = exportedVersion != null;
-        long seenVersion = exportedVersion == null ? 0 : exportedVersion.getVersion();
+        FileOrigin origin = change.getFileOrigin();
+        List<StoredVersion> unseenVersions = exportedVersion == null
+                ? listVersionsAfterLastFile(base, source, author, origin)
+                : base.listVersionsAfter(exportedVersion.getVersion());
         Set<String> unseenIds = new HashSet<>();
-        List<StoredVersion> unseenVersions = new ArrayList<>();
-        for (StoredVersion stored : base.listVersionsAfter(seenVersion)) {
-            if (stored.getInfo().getVersion() <= seenVersion) {
-                break;
-            }
-            ChangeIntent intent = stored.getIntent();
-            boolean isOwn = stored.getInfo().getAuthor().equals(author);
-            if (!isExport && ChangeIntents.replacesSource(intent, source) && (isOwn || !intent.getIsExport())) {
-                // A proposal keeps the rules that were added after its base, although its file does not list them.
-                seenVersion = Math.max(seenVersion, intent.getBaseVersion());
-            } else if (isExport || (!isOwn && stored.hasIntent())) {
-                unseenVersions.add(stored);
-                ChangeBase.streamWrittenIds(stored).forEach(unseenIds::add);
-            }
-        }
+        unseenVersions.forEach(stored -> ChangeBase.streamWrittenIds(stored).forEach(unseenIds::add));
         unseenIds.addAll(base.findOmittedRepetitions(
                         unseenVersions,
                         change.getEntries().stream()
@@ -112,11 +101,47 @@ final class UnseenBans {
             change.addConflict("the replacement of source=%s removes or narrows rules that %s: %s"
                     .formatted(
                             source,
-                            isExport
-                                    ? "were written after the export that its base_digest names"
-                                    : "another token has edited",
+                            switch (origin) {
+                                case NO_EXPORT -> "another token has edited";
+                                case KNOWN_EXPORT -> "were written after the export that its base_digest names";
+                                case UNKNOWN_EXPORT ->
+                                    "were edited here, and its base_digest is not of this catalog's history";
+                            },
                             base.describeLastChanges(0, ids)));
         }
+    }
+
+    /** Returns whether a feed's file lists a rule that another token has written since the feed's last file. */
+    static boolean listsUnseenRule(ChangeBase base, ChangeIntent intent, String author) {
+        Set<String> ids = new HashSet<>(ChangeIntents.listUnchangedIds(intent));
+        return listVersionsAfterLastFile(base, intent.getSource(), author, FileOrigin.NO_EXPORT).stream()
+                .flatMap(ChangeBase::streamWrittenIds)
+                .anyMatch(ids::contains);
+    }
+
+    /**
+     * Lists, newest first, the versions since the last file of {@code source} that is no export. A feed has seen its own token's.
+     * Another catalog's export has seen only the earlier such exports of its token.
+     */
+    private static List<StoredVersion> listVersionsAfterLastFile(
+            ChangeBase base, String source, String author, FileOrigin origin) {
+        long seenVersion = 0;
+        List<StoredVersion> unseenVersions = new ArrayList<>();
+        for (StoredVersion stored : base.listVersionsAfter(0)) {
+            if (stored.getInfo().getVersion() <= seenVersion) {
+                break;
+            }
+            ChangeIntent intent = stored.getIntent();
+            boolean isSeen = stored.getInfo().getAuthor().equals(author)
+                    && (origin == FileOrigin.NO_EXPORT || intent.getHasUnknownBase());
+            if (ChangeIntents.replacesSource(intent, source) && !intent.getIsExport()) {
+                // A proposal keeps the rules that were added after its base, although its file does not list them.
+                seenVersion = Math.max(seenVersion, intent.getBaseVersion());
+            } else if (!isSeen && stored.hasIntent()) {
+                unseenVersions.add(stored);
+            }
+        }
+        return unseenVersions;
     }
 
     private static Stream<Rule> streamAssertedRules(ChangeBase base, ResolvedChange change, RuleDiff diff) {

@@ -123,7 +123,8 @@ public record Proposals(List<ProposalRecord> records) {
 
     private static long countContentBytes(ProposalRecord proposal) {
         return (long) proposal.getDelta().size()
-                + proposal.getIntent().getUnchangedIds().size();
+                + proposal.getIntent().getUnchangedIds().size()
+                + proposal.getIntent().getRepeatedIds().size();
     }
 
     /** Returns {@code proposal} without its large fields, which only its first command and the state have. */
