@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,6 +140,29 @@ class ScorerFailureTest {
         assertThat(cluster.await(requestId).getFailure().getCode()).isNotEqualTo("SCORER_FAILED");
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         assertExactResult(cluster.await(cluster.screen(SCANS, 500)), SCANS, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 0.25})
+    void failsASpinningRowOnAFractionOfACoreWithoutAQuarantine(double cores) {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(cores));
+        cluster.beforeScoring = (scan, processor) -> processor.spin(isPoison(scan) ? SECONDS.toNanos(4) : 0);
+
+        assertScorerFailed(cluster.await(cluster.screen(SCANS, 3_000)));
+        cluster.beforeScoring = (_, _) -> {};
+        assertExactResult(cluster.await(cluster.screen(SCANS, 3_000)), SCANS, 1);
+    }
+
+    /** One row gets under a sixth of its query's time. Each of two rows gets more, but they compete. */
+    @ParameterizedTest
+    @CsvSource({"0.15, 1", "0.5, 2"})
+    void blamesNoRowThatLacksACore(double cores, int slowRowCount) {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(cores));
+        cluster.beforeScoring =
+                (scan, processor) -> processor.spin(Integer.parseInt(scan.id()) < slowRowCount ? STALL_NANOS : 0);
+
+        assertThat(cluster.await(cluster.screen(SCANS, 3_000)).getFailure().getCode())
+                .isEqualTo("DEADLINE_EXCEEDED");
     }
 
     @Test

@@ -13,11 +13,20 @@ final class OverdueEvidence {
     /** A call with this much own time is evidence in a query of any length. */
     private static final long MAX_REQUIRED_NANOS = SECONDS.toNanos(5);
 
-    private final Map<String, Long> ownNanosByWorkerId = new HashMap<>();
+    /**
+     * A worker with a fraction of a core cannot give a spinning call the required own time within one query. So a call that competes
+     * with no other row is also charged its wait for a core, up to this multiple of its own time in all.
+     */
+    private static final int MAX_CHARGE_FACTOR = 3;
+
+    private final Map<String, Long> chargedNanosByWorkerId = new HashMap<>();
+    private long maxOwnNanos;
     private boolean isIsolated;
 
-    void recordOwnTime(String workerId, long ownNanos) {
-        ownNanosByWorkerId.merge(workerId, ownNanos, Math::max);
+    void recordOwnTime(String workerId, long ownNanos, long exclusiveNanos) {
+        maxOwnNanos = Math.max(maxOwnNanos, ownNanos);
+        chargedNanosByWorkerId.merge(
+                workerId, Math.clamp(exclusiveNanos, ownNanos, MAX_CHARGE_FACTOR * ownNanos), Math::max);
     }
 
     /** Isolated rows run in sequence, after the start of a process, so less of the query's time is left for each. */
@@ -30,13 +39,18 @@ final class OverdueEvidence {
         return Math.min(timeoutNanos / (isIsolated ? 4 : 2), MAX_REQUIRED_NANOS);
     }
 
-    /** Returns whether the row is too slow for a query of {@code timeoutNanos} on some worker. */
+    /** Returns whether the row is too slow for a query of {@code timeoutNanos} on some worker, with the CPU time that this has now. */
+    boolean isTooSlow(long timeoutNanos) {
+        return chargedNanosByWorkerId.values().stream().anyMatch(nanos -> nanos >= getRequiredNanos(timeoutNanos));
+    }
+
+    /** Returns whether the row is too slow for a query of {@code timeoutNanos} even with a whole core, so that it needs no attempt. */
     boolean isConclusive(long timeoutNanos) {
-        return ownNanosByWorkerId.values().stream().anyMatch(ownNanos -> ownNanos >= getRequiredNanos(timeoutNanos));
+        return maxOwnNanos >= getRequiredNanos(timeoutNanos);
     }
 
     /** The second call starts later, and only rules out a fault of the first one's worker. */
     boolean isConfirmedBy(String workerId, long timeoutNanos) {
-        return ownNanosByWorkerId.getOrDefault(workerId, 0L) >= getRequiredNanos(timeoutNanos) / 2;
+        return chargedNanosByWorkerId.getOrDefault(workerId, 0L) >= getRequiredNanos(timeoutNanos) / 2;
     }
 }

@@ -204,7 +204,7 @@ public final class ScoreRecovery implements Component {
 
         void onReply(String workerId, ScoreReply reply) {
             if (reply.hasOwnNanos()) {
-                evidence.recordOwnTime(workerId, reply.getOwnNanos());
+                evidence.recordOwnTime(workerId, reply.getOwnNanos(), reply.getExclusiveNanos());
                 if (isOutOfTime && isRowAtFault()) {
                     failRow();
                 }
@@ -409,13 +409,13 @@ public final class ScoreRecovery implements Component {
                 if (hasCause(entry.getValue(), ScoreFailure.Cause.OVERDUE)) {
                     if (!FeatureGate.V0_6.isOpen(context.network().getPeer(workerId))) {
                         // That release reports no own time.
-                        evidence.recordOwnTime(workerId, timeoutNanos);
+                        evidence.recordOwnTime(workerId, timeoutNanos, 0);
                     }
                     confirmedCount += evidence.isConfirmedBy(workerId, timeoutNanos) ? 1 : 0;
                 }
             }
             return finalCount + confirmedCount >= MIN_FAILURE_COUNT
-                    && (finalCount > 0 || evidence.isConclusive(timeoutNanos));
+                    && (finalCount > 0 || evidence.isTooSlow(timeoutNanos));
         }
 
         private boolean hasFailedOnEveryWorker() {

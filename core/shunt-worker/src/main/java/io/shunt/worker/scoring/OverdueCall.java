@@ -6,6 +6,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.OwnTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,23 @@ final class OverdueCall {
     private final EventLoop loop;
     private final BatchRunner.RunningBatch batch;
     private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
+    private final BooleanSupplier isOnlyAwaitedCall;
+    private final OwnTime exclusiveTime = new OwnTime();
+    private long exclusiveNanos;
     private Cancellable expiryTimer = () -> {};
     private Cancellable sampleTimer = () -> {};
     private long deadlineNanos;
     private boolean isAbandoned;
     private boolean isExempt;
 
-    OverdueCall(EventLoop loop, ByteString payload, int queryHash, long startNanos, BatchRunner.RunningBatch batch) {
+    OverdueCall(
+            EventLoop loop,
+            ByteString payload,
+            int queryHash,
+            long startNanos,
+            BatchRunner.RunningBatch batch,
+            BooleanSupplier isOnlyAwaitedCall) {
+        this.isOnlyAwaitedCall = isOnlyAwaitedCall;
         this.loop = loop;
         this.payload = payload;
         this.queryHash = queryHash;
@@ -45,9 +56,16 @@ final class OverdueCall {
         return batch.sampleOwnNanos();
     }
 
+    /** Returns the sampled time in which no other row competed with this call, whether or not it had a core. */
+    long getExclusiveNanos() {
+        return exclusiveNanos;
+    }
+
     /** An abandoned call is not sampled, and keeps its own time for the next query. */
     private void repeatSamples() {
         var _ = batch.sampleOwnNanos();
+        boolean isExclusive = getState() != BatchRunner.CallState.BLOCKED && isOnlyAwaitedCall.getAsBoolean();
+        exclusiveNanos = exclusiveTime.addSample(loop.nanoTime(), 0, isExclusive);
         sampleTimer.cancel();
         sampleTimer = loop.schedule(OwnTime.INTERVAL_NANOS, this::repeatSamples);
     }

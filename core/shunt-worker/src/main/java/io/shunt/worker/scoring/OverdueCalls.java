@@ -44,12 +44,24 @@ final class OverdueCalls {
         return call == null ? 0 : call.sampleOwnNanos();
     }
 
+    long getExclusiveNanos(ByteString payload) {
+        OverdueCall call = callByPayload.get(payload);
+        return call == null ? 0 : call.getExclusiveNanos();
+    }
+
+    private long countAwaitedCalls() {
+        return callByPayload.values().stream()
+                .filter(call -> !call.getWaitingRows().isEmpty())
+                .count();
+    }
+
     void releaseCall(ByteString payload) {
         Optional.ofNullable(callByPayload.get(payload)).ifPresent(OverdueCall::releaseIfCancelled);
     }
 
     OverdueCall addCall(ScoreJob.Row row, long startNanos, BatchRunner.RunningBatch batch) {
-        var call = new OverdueCall(queue.loop, row.getPayload(), row.getQueryHash(), startNanos, batch);
+        var call = new OverdueCall(
+                queue.loop, row.getPayload(), row.getQueryHash(), startNanos, batch, () -> countAwaitedCalls() == 1);
         callByPayload.put(call.payload, call);
         waitForCall(call, row);
         duplicateIfBlocked(call, row.job().deadlineNanos);

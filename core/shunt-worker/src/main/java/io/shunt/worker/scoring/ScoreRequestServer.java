@@ -83,7 +83,9 @@ public final class ScoreRequestServer implements Component {
                 ? () -> {}
                 : loop.schedule(
                         sentAtNanos + request.getReportAfterNanos() - loop.nanoTime(),
-                        () -> replier.reportOwnTime(executor.sampleOwnNanos(stage, request.getPayload())));
+                        () -> replier.reportOwnTime(
+                                executor.sampleOwnNanos(stage, request.getPayload()),
+                                executor.getExclusiveNanos(stage, request.getPayload())));
         jobByKey.put(key, new OpenRequest(stage, request.getPayload(), () -> {
             reportTimer.cancel();
             heldBytes -= byteCount;
@@ -140,12 +142,12 @@ public final class ScoreRequestServer implements Component {
 
         @Override
         public void onCallEnded(long ownNanos) {
-            reportOwnTime(ownNanos);
+            reportOwnTime(ownNanos, 0);
         }
 
-        void reportOwnTime(long ownNanos) {
+        void reportOwnTime(long ownNanos, long exclusiveNanos) {
             if (reportsOwnTime && ownNanos > 0) {
-                sendReply(ScoreReply.newBuilder().setOwnNanos(ownNanos));
+                sendReply(ScoreReply.newBuilder().setOwnNanos(ownNanos).setExclusiveNanos(exclusiveNanos));
             }
         }
 

@@ -231,6 +231,14 @@ public final class ScorerExecutor {
                 .orElse(0);
     }
 
+    /** Returns the longest {@link OverdueCall#getExclusiveNanos} of the calls for {@code payload}, or 0. */
+    long getExclusiveNanos(ScoreStage stage, ByteString payload) {
+        return streamQueues(stage)
+                .mapToLong(queue -> queue.overdueCalls.getExclusiveNanos(payload))
+                .max()
+                .orElse(0);
+    }
+
     /** Throttles the overdue calls for a row that another worker has scored. */
     void releaseCalls(ScoreStage stage, ByteString payload) {
         streamQueues(stage).forEach(queue -> queue.overdueCalls.releaseCall(payload));
