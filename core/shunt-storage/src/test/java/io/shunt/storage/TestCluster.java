@@ -139,12 +139,12 @@ final class TestCluster {
             }
 
             @Override
-            public byte[] readUncached(String name, int length) throws IOException {
+            public int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException {
                 checkReadable(name);
                 if (uncachedReadFails) {
                     throw new IOException("Input/output error");
                 }
-                return disk.readUncached(name, length);
+                return disk.readUncachedInto(name, offset, length, buffer);
             }
 
             private void checkReadable(String name) throws IOException {

@@ -44,7 +44,14 @@ public interface Disk {
     }
 
     /** Like {@link #read} at offset 0, but from the device, whose damage the page cache can hide. */
-    byte[] readUncached(String name, int length) throws IOException;
+    default byte[] readUncached(String name, int length) throws IOException {
+        byte[] content = new byte[Math.min(getLength(name), length)];
+        readUncachedInto(name, 0, content.length, content);
+        return content;
+    }
+
+    /** Like {@link #readInto}, but from the device. */
+    int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException;
 
     /** Writes {@code content} at {@code offset}, and creates the file if necessary. */
     void write(String name, int offset, byte[] content) throws IOException;

@@ -115,10 +115,10 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public byte[] readUncached(String name, int length) throws IOException {
-        byte[] content = new byte[Math.min(getLength(name), length)];
-        readDirect(name, 0, content.length, content);
-        return content;
+    public int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        int readLength = Math.clamp((long) getLength(name) - offset, 0, length);
+        readDirect(name, offset, readLength, buffer);
+        return readLength;
     }
 
     private void readDirect(String name, int offset, int length, byte[] target) throws IOException {

@@ -51,9 +51,13 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public byte[] readUncached(String name, int length) throws IOException {
+    public int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException {
         MemoryFile file = getFile(name);
-        return Arrays.copyOf(file.readDevice(), Math.min(length, file.length));
+        int start = Math.min(offset, file.length);
+        int readLength = Math.min(length, file.length - start);
+        System.arraycopy(
+                file.stalePageByOffset.isEmpty() ? file.content : file.readDevice(), start, buffer, 0, readLength);
+        return readLength;
     }
 
     @Override

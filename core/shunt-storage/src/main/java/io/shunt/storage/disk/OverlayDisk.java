@@ -79,8 +79,10 @@ public final class OverlayDisk implements Disk {
     }
 
     @Override
-    public byte[] readUncached(String name, int length) throws IOException {
-        return findContent(name) == null ? disk.readUncached(name, length) : read(name, 0, length);
+    public int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        return findContent(name) == null
+                ? disk.readUncachedInto(name, offset, length, buffer)
+                : readInto(name, offset, length, buffer);
     }
 
     @Override

@@ -174,6 +174,11 @@ public final class Blocks {
         return data[offset + TYPE_OFFSET];
     }
 
+    static boolean hasRows(byte[] data, int offset) {
+        byte type = getType(data, offset);
+        return type == DATA || type == COMPRESSED || type == COLUMNS;
+    }
+
     /** Returns the offset of the first row of a segment's block, or the end of the block if it has no rows. */
     static int getRowsOffset(byte[] data, int offset) {
         return offset + (getType(data, offset) == DATA ? HEADER_BYTES : getLength(data, offset));

@@ -41,8 +41,7 @@ record IndexDelta(Segment segment, Map<Bucket.Id, Bucket> buckets) {
             delta.segment.sealed |= Blocks.getType(data, start) == Blocks.SEAL;
             end = start + Blocks.getLength(data, start);
             byte type = Blocks.getType(data, start);
-            delta.segment.intactBytes +=
-                    type == Blocks.DATA || type == Blocks.COMPRESSED || type == Blocks.COLUMNS ? end - start : 0;
+            delta.segment.intactBytes += Blocks.hasRows(data, start) ? end - start : 0;
             Blocks.Timestamp timestamp = Blocks.getTimestamp(data, start);
             if (indexesRows && type == Blocks.DATA) {
                 delta.addRows(data, start + Blocks.HEADER_BYTES, end, baseOffset + start, baseOffset + end, timestamp);

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 public final class Scrubber {
     public static final long INTERVAL_NANOS = SECONDS.toNanos(30);
 
+    /** An array for a whole file would be allocated in the old generation, which only a full collection frees. */
+    static final int BUFFER_BYTES = 512 << 10;
+
     private final EventLoop loop;
     private final ScanStore store;
     private final Disk disk;
@@ -99,15 +102,35 @@ public final class Scrubber {
 
     /** Blocks, and returns the bytes of rows. Throws unless the device has intact blocks in all {@code expectedRanges}. */
     static int verifyFile(Disk disk, SegmentFile file, ByteRanges expectedRanges) throws IOException {
-        int length = expectedRanges.getOffsetsList().getLast();
-        if (length == 0) {
-            return 0;
+        int rowBytes = 0;
+        for (int index = 0; index < expectedRanges.getOffsetsCount(); index += 2) {
+            rowBytes += verifyRange(
+                    disk, file.formatName(), expectedRanges.getOffsets(index), expectedRanges.getOffsets(index + 1));
         }
-        Segment segment = IndexDelta.verifyBlocks(file, disk.readUncached(file.formatName(), length));
-        if (!segment.isIntactIn(expectedRanges)) {
-            throw new IOException("intact_ranges=%s, expected %s"
-                    .formatted(segment.listIntactRanges().getOffsetsList(), expectedRanges.getOffsetsList()));
+        return rowBytes;
+    }
+
+    private static int verifyRange(Disk disk, String fileName, int startOffset, int endOffset) throws IOException {
+        byte[] buffer = new byte[Math.min(BUFFER_BYTES, endOffset - startOffset)];
+        int rowBytes = 0;
+        for (int offset = startOffset; offset < endOffset; ) {
+            int readLength =
+                    disk.readUncachedInto(fileName, offset, Math.min(buffer.length, endOffset - offset), buffer);
+            int intactLength = 0;
+            while (Blocks.findBlock(buffer, intactLength, readLength) == intactLength) {
+                int blockLength = Blocks.getLength(buffer, intactLength);
+                rowBytes += Blocks.hasRows(buffer, intactLength) ? blockLength : 0;
+                intactLength += blockLength;
+            }
+            if (intactLength == 0) {
+                if (readLength < buffer.length || readLength == endOffset - offset) {
+                    throw new IOException("no intact block at offset=" + offset);
+                }
+                // The block can be larger than the buffer.
+                buffer = new byte[Math.min(2 * buffer.length, endOffset - offset)];
+            }
+            offset += intactLength;
         }
-        return segment.intactBytes;
+        return rowBytes;
     }
 }

@@ -28,8 +28,8 @@ public record SlowDisk(Disk delegate, Runnable delay) implements Disk {
     }
 
     @Override
-    public byte[] readUncached(String name, int length) throws IOException {
-        return delegate.readUncached(name, length);
+    public int readUncachedInto(String name, int offset, int length, byte[] buffer) throws IOException {
+        return delegate.readUncachedInto(name, offset, length, buffer);
     }
 
     @Override
