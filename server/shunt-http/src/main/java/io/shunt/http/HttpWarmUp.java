@@ -14,11 +14,17 @@ import io.shunt.protocol.codec.RowVerdictCodec;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DecisionBatch;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.FeedResponse;
+import io.shunt.protocol.wire.QueryDecisions;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
+import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.transport.NettyEventLoop;
 import java.io.IOException;
@@ -27,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -36,6 +43,7 @@ import java.util.List;
 public final class HttpWarmUp {
     private static final int CONNECTION_COUNT = 50;
     private static final int REQUESTS_PER_CONNECTION = 20;
+    private static final int RECORDS_PER_FEED_PAGE = 20;
     private static final String SCREEN_BODY = """
             {"deadline_ms": 5000, "scans": [{"station": "intake-0", "scanner": "tunnel-2", "id": "88213",
              "scanned_at": "2027-01-07T10:15:30.120Z", "parcel": "LF00412299", "shipper": "Acme Tools Ltd", "origin": "GB",
@@ -59,6 +67,7 @@ public final class HttpWarmUp {
             byte[] requests = (formatPost("/v1/screen", token, SCREEN_BODY).repeat(REQUESTS_PER_CONNECTION)
                             + formatPost("/v1/sweep", token, SWEEP_BODY)
                             + formatPost("/v1/scans", token, "{}")
+                            + formatHead("GET " + DecisionRoutes.FEED_PATH, token, 0)
                             + "GET /health/ready HTTP/1.1\r\nConnection: close\r\n\r\n")
                     .getBytes(UTF_8);
             try (HttpServer server = HttpServer.start(new InetSocketAddress(loopback, 0), null, backend, metrics)) {
@@ -73,8 +82,12 @@ public final class HttpWarmUp {
     }
 
     private static String formatPost(String path, String token, String body) {
-        return "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-                .formatted(path, token, body.length(), body);
+        return formatHead("POST " + path, token, body.length()) + body;
+    }
+
+    private static String formatHead(String methodAndPath, String token, int bodyLength) {
+        return "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(methodAndPath, token, bodyLength);
     }
 
     private static final class FixedAnswers implements Component {
@@ -90,9 +103,36 @@ public final class HttpWarmUp {
                 .setStored(true)
                 .build();
 
-        private static ByteString encodeRow(String parcel) {
-            EncodedScan scan = EncodedScan.of(
+        private final AdminResponse feedPage = createFeedPage();
+
+        private static AdminResponse createFeedPage() {
+            RowDecision row = RowDecision.newBuilder()
+                    .setScan(encodeScan("LF1").payload())
+                    .addRuleIds("ivory")
+                    .addScores(412)
+                    .build();
+            QueryDecisions query = QueryDecisions.newBuilder()
+                    .setType(QueryDecisions.Type.SCREEN)
+                    .addScorerNames("risk")
+                    .addAllRows(Collections.nCopies(RECORDS_PER_FEED_PAGE, row))
+                    .build();
+            ByteString batch = DecisionBatch.newBuilder()
+                    .setCoordinator("coordinator-0")
+                    .addQueries(query)
+                    .build()
+                    .toByteString();
+            return AdminResponse.newBuilder()
+                    .setFeed(FeedResponse.newBuilder().addBatches(batch))
+                    .build();
+        }
+
+        private static EncodedScan encodeScan(String parcel) {
+            return EncodedScan.of(
                     Scan.builder("intake-0", "1", Instant.EPOCH, parcel).build());
+        }
+
+        private static ByteString encodeRow(String parcel) {
+            EncodedScan scan = encodeScan(parcel);
             var match = new RuleMatcher.Match(Verdict.INSPECT, List.of("ivory"));
             return new RowVerdictCodec()
                     .encode(
@@ -106,9 +146,13 @@ public final class HttpWarmUp {
 
         @Override
         public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-            Response.Builder response = Response.newBuilder()
-                    .setRequestId(envelope.getClient().getRequest().getId())
-                    .setResult(result);
+            Request request = envelope.getClient().getRequest();
+            Response.Builder response = Response.newBuilder().setRequestId(request.getId());
+            if (request.hasAdmin()) {
+                response.setAdmin(feedPage);
+            } else {
+                response.setResult(result);
+            }
             sender.send(Envelope.newBuilder()
                     .setClient(ClientMessage.newBuilder().setResponse(response))
                     .build());

@@ -1,5 +1,6 @@
 package io.shunt.node.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -12,16 +13,16 @@ import java.util.List;
  * follow. Unlike a directive that excludes C2, the pause is reversible. See journal/decisions/fleet-restart.md.
  */
 final class CompilerPacer {
-    /** The share of the time in which the compilers may run beside queries. */
-    private static final double COMPILER_SHARE = 0.2;
+    /** The compilers' time for each unit of the process's other CPU time, which bounds what their code can save. */
+    private static final double COMPILER_SHARE = 0.15;
 
-    /** The longest time for which one burst of compilation pauses the profiling. */
-    private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+    /** A compilation's time includes any pause of the process, so a longer one counts as this. */
+    private static final double MAX_DEBT_MILLIS = 2_000;
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** By then, few methods are left to compile. */
-    private static final Duration PACING_DURATION = Duration.ofMinutes(10);
+    /** After this much CPU time, few methods are left to compile. */
+    private static final Duration PACED_CPU_TIME = Duration.ofMinutes(5);
 
     /** Values of a flag that is compared with the length of C2's queue. */
     private static final long NEVER = -1;
@@ -63,16 +64,21 @@ final class CompilerPacer {
         FLAGS.forEach(flag -> JVM_FLAGS.setValue(flag.name(), flag.warmUpValue()));
     }
 
-    /** Follows {@link #pauseProfiling}, and blocks for {@link #PACING_DURATION}. */
+    /** Follows {@link #pauseProfiling}, and blocks until the process has used {@link #PACED_CPU_TIME}. */
     static void paceProfiling() throws InterruptedException {
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         var pacer = new CompilerPacer();
         long compilerMillis = compilers.getTotalCompilationTime();
-        for (long count = PACING_DURATION.dividedBy(POLL_INTERVAL); count > 0; count--) {
+        long cpuNanos = system.getProcessCpuTime();
+        while (cpuNanos < PACED_CPU_TIME.toNanos()) {
             Thread.sleep(POLL_INTERVAL);
-            long previousMillis = compilerMillis;
+            long previousCompilerMillis = compilerMillis;
+            long previousCpuNanos = cpuNanos;
             compilerMillis = compilers.getTotalCompilationTime();
-            setProfiling(pacer.allowsProfiling(POLL_INTERVAL, compilerMillis - previousMillis));
+            cpuNanos = system.getProcessCpuTime();
+            setProfiling(pacer.allowsProfiling(
+                    (double) (cpuNanos - previousCpuNanos) / 1e6, compilerMillis - previousCompilerMillis));
         }
         setProfiling(true);
     }
@@ -81,12 +87,12 @@ final class CompilerPacer {
         JVM_FLAGS.setValue(PROFILING_FLAG, isAllowed ? WHEN_IDLE : NEVER);
     }
 
-    /** Counts an {@code interval} in which compilations of {@code compilerMillis} have ended. */
-    boolean allowsProfiling(Duration interval, long compilerMillis) {
-        debtMillis = Math.clamp(
-                debtMillis + (double) compilerMillis - COMPILER_SHARE * (double) interval.toMillis(),
-                0,
-                COMPILER_SHARE * (double) MAX_PAUSE.toMillis());
+    /** Counts an interval in which the process has used {@code cpuMillis}, and compilations of {@code compilerMillis} have ended. */
+    boolean allowsProfiling(double cpuMillis, long compilerMillis) {
+        // A compilation's CPU time can have been counted in earlier intervals, so the other time may be negative.
+        double otherMillis = cpuMillis - (double) compilerMillis;
+        debtMillis =
+                Math.clamp(debtMillis + (double) compilerMillis - COMPILER_SHARE * otherMillis, 0, MAX_DEBT_MILLIS);
         return debtMillis == 0;
     }
 }

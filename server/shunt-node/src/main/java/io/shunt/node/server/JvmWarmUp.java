@@ -5,6 +5,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.MemberConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +19,8 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
     /** Enough for C1 to compile the code that runs once for each query. */
     private static final int MAX_QUICK_ROUND_COUNT = 40;
 
-    /** A node that serves cold first needs its CPU time for the backlog. */
-    private static final Duration COLD_PACING_DELAY = Duration.ofSeconds(15);
+    /** A node that serves cold first needs its CPU time for the backlog. Nodes that have started together draw different delays. */
+    private static final Duration MIN_COLD_PACING_DELAY = Duration.ofSeconds(10);
 
     private final ClusterConfig config;
     private final MemberConfig member;
@@ -90,8 +91,9 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
             CompilerDirectives.clearDirectives();
         }
         startInBackground(() -> {
-            Thread.sleep(COLD_PACING_DELAY);
-            NodeClasses.initializeClasses();
+            long delayMillis = MIN_COLD_PACING_DELAY.toMillis();
+            Thread.sleep(ThreadLocalRandom.current().nextLong(delayMillis, 2 * delayMillis));
+            NodeClasses.initializeClassesBesideQueries();
             WarmUp.loadTransforms();
             CompilerPacer.paceProfiling();
         });

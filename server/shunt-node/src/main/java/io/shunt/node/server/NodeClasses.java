@@ -1,9 +1,13 @@
 package io.shunt.node.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -22,6 +26,8 @@ public final class NodeClasses {
             "io/netty/channel/StacklessClosedChannelException");
 
     private static final String CLASS_SUFFIX = ".class";
+    private static final int PAUSE_RATIO = 9;
+    private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(200);
 
     private NodeClasses() {}
 
@@ -41,20 +47,35 @@ public final class NodeClasses {
         initializeClasses(PREFIXES);
     }
 
+    /** Takes a tenth of the time, so that queries keep the node's CPU quota. */
+    static void initializeClassesBesideQueries() throws IOException, InterruptedException {
+        for (String name : listClassPathNames(PREFIXES)) {
+            long startNanos = System.nanoTime();
+            initializeClass(name);
+            NANOSECONDS.sleep(Math.min(PAUSE_RATIO * (System.nanoTime() - startNanos), MAX_PAUSE_NANOS));
+        }
+    }
+
     /** Initializes the classes in the jars of the class path that start with one of {@code prefixes}. */
     public static void initializeClasses(List<String> prefixes) throws IOException {
+        for (String name : listClassPathNames(prefixes)) {
+            initializeClass(name);
+        }
+    }
+
+    private static List<String> listClassPathNames(List<String> prefixes) throws IOException {
+        List<String> names = new ArrayList<>();
         for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
             if (Files.isRegularFile(Path.of(entry))) {
-                for (String name : listClassNames(Path.of(entry), prefixes)) {
-                    initializeClass(name.replace('/', '.'));
-                }
+                names.addAll(listClassNames(Path.of(entry), prefixes));
             }
         }
+        return names;
     }
 
     private static void initializeClass(String name) throws IOException {
         try {
-            Class.forName(name);
+            Class.forName(name.replace('/', '.'));
         } catch (ClassNotFoundException e) {
             throw new IOException("cannot load class=" + name, e);
         }

@@ -74,7 +74,7 @@ public final class NodeMain {
         var warmUp = new JvmWarmUp(config, member, options.faultFile() != null);
         var schedule = new WarmUpSchedule(warmUp);
         WarmUpKind kind = JvmWarmUp.CONFINES_C2
-                ? WarmUpKind.select(member.role(), isDiskNew, PeerProbe.areMostPeersDown(config, member))
+                ? WarmUpKind.select(member.role(), isDiskNew, PeerProbe.measureLiveShare(config, member))
                 : WarmUpKind.FULL;
         if (kind == WarmUpKind.DEFERRED) {
             LOG.info("Listening before the warm-up, because most nodes with role={} are down", member.role());

@@ -20,8 +20,8 @@ final class PeerProbe {
 
     private PeerProbe() {}
 
-    /** Returns whether at most half of a random sample accepts a connection. That is true for the only node of a role. */
-    static boolean areMostPeersDown(ClusterConfig config, MemberConfig member) {
+    /** Returns the share of a random sample that accepts a connection, or 0 for the only node of a role. */
+    static double measureLiveShare(ClusterConfig config, MemberConfig member) {
         List<MemberConfig> peers = new ArrayList<>(config.getMembers(member.role()));
         peers.remove(member);
         Collections.shuffle(peers);
@@ -35,7 +35,7 @@ final class PeerProbe {
                                         .start(task))
                         .completeOnTimeout(false, TIMEOUT_MILLIS, MILLISECONDS))
                 .toList();
-        return 2 * probes.stream().filter(CompletableFuture::join).count() <= probes.size();
+        return (double) probes.stream().filter(CompletableFuture::join).count() / Math.max(1, probes.size());
     }
 
     private static boolean acceptsConnection(Address address) {

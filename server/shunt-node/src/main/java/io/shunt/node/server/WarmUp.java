@@ -2,6 +2,7 @@ package io.shunt.node.server;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
+import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
@@ -49,6 +50,8 @@ final class WarmUp {
     private static final int SWEEPS_PER_ROUND = 3;
     private static final int ROUNDS_PER_RULE_CHANGE = 50;
     private static final int ROUNDS_PER_COLD_CACHE = 10;
+    private static final int ROUNDS_PER_FEED_READ = 20;
+    private static final int MAX_FAILURE_COUNT = 8;
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
 
     private final RandomGenerator random = new SplittableRandom(1);
@@ -58,16 +61,16 @@ final class WarmUp {
     private final NodeRole role;
     private final Instant start = Instant.now();
     private Instant now = start;
-    private int answeredCount;
+    private int failureCount;
 
-    private WarmUp(NodeRole role, WarmUpCluster cluster, ShuntClient client) {
+    WarmUp(NodeRole role, WarmUpCluster cluster, ShuntClient client) {
         this.role = role;
         this.cluster = cluster;
         this.client = client;
         stations = cluster.getStations();
     }
 
-    /** Returns the number of regular queries that were answered. A failure only shortens the warm-up. */
+    /** Returns the number of regular queries that were answered. Repeated failures shorten the warm-up. */
     static int run(
             ClusterConfig config, NodeRole role, boolean enablesFaults, int roundCount, BooleanSupplier isCancelled)
             throws IOException, InterruptedException {
@@ -75,12 +78,7 @@ final class WarmUp {
         try (var cluster = new WarmUpCluster(role, enablesFaults);
                 ShuntClient client = connectClient(cluster.start(config))) {
             var warmUp = new WarmUp(role, cluster, client);
-            try {
-                warmUp.runRounds(roundCount, isCancelled);
-            } catch (CompletionException e) {
-                LOG.error("The warm-up ended early", e);
-            }
-            return warmUp.answeredCount;
+            return warmUp.runRounds(roundCount, isCancelled);
         }
     }
 
@@ -89,36 +87,59 @@ final class WarmUp {
         ScanFilter.validate(Conditions.builder().party("華").build());
     }
 
-    private static ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
+    static ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
         return ShuntClient.connect(endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate());
     }
 
-    private void runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException, InterruptedException {
+    /** Returns the number of regular queries that were answered. */
+    int runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!cluster.isReady() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(10);
         }
-        changeRules(RULE_COUNT);
-        WireClient.of(client)
-                .callAdmin(
-                        AdminRequest.newBuilder()
-                                .setStatus(StatusRequest.getDefaultInstance())
-                                .build(),
-                        TIMEOUT)
-                .join();
-        for (int round = 0; round < roundCount && !isCancelled.getAsBoolean(); round++) {
+        runStep(() -> changeRules(RULE_COUNT));
+        runStep(() -> callAdmin(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance())));
+        int answeredCount = 0;
+        for (int round = 0;
+                round < roundCount && failureCount < MAX_FAILURE_COUNT && !isCancelled.getAsBoolean();
+                round++) {
             answeredCount += runRound(TIMEOUT);
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
-                changeRules(RULES_PER_CHANGE);
+                runStep(() -> changeRules(RULES_PER_CHANGE));
                 forceReplans();
             }
             if (round == 0) {
-                changeGroup();
+                runStep(this::changeGroup);
             }
             if (round % ROUNDS_PER_COLD_CACHE == 0) {
-                invalidateResults(round / ROUNDS_PER_COLD_CACHE);
+                int changeIndex = round / ROUNDS_PER_COLD_CACHE;
+                runStep(() -> invalidateResults(changeIndex));
+            }
+            if ((round + 1) % ROUNDS_PER_FEED_READ == 0 && (role == NodeRole.COORDINATOR || role == NodeRole.INTAKE)) {
+                runStep(() -> client.readDecisionFeed(DecisionFeedRequest.fromStart(), TIMEOUT)
+                        .join());
             }
         }
+        return answeredCount;
+    }
+
+    /** On a busy machine, the wait for a compilation can outlast the catalog's own timeouts. The later rounds must still run. */
+    private void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (CompletionException e) {
+            if (++failureCount == MAX_FAILURE_COUNT) {
+                LOG.error("The warm-up ends early, after failure_count={}", failureCount, e);
+            }
+        }
+    }
+
+    int getFailureCount() {
+        return failureCount;
+    }
+
+    private void callAdmin(AdminRequest.Builder request) {
+        WireClient.of(client).callAdmin(request.build(), TIMEOUT).join();
     }
 
     /**

@@ -11,12 +11,19 @@ enum WarmUpKind {
     /** It listens first, and follows the {@link WarmUpSchedule}. */
     DEFERRED;
 
-    static WarmUpKind select(NodeRole role, boolean isDiskNew, boolean areMostPeersDown) {
-        if (areMostPeersDown) {
-            // A new cluster has no traffic yet.
-            return isDiskNew ? FULL : DEFERRED;
+    /** {@code livePeerShare} is the share of the other nodes of {@code role} that listen. */
+    static WarmUpKind select(NodeRole role, boolean isDiskNew, double livePeerShare) {
+        boolean isCoordinator = role == NodeRole.COORDINATOR;
+        if (livePeerShare > 0.5) {
+            // A worker's replica groups and shards lack it meanwhile, and compiled code is a small part of its CPU
+            // time.
+            return isCoordinator ? FULL : QUICK;
         }
-        // A worker's replica groups and shards lack it meanwhile, and compiled code is a small part of its CPU time.
-        return role == NodeRole.COORDINATOR ? FULL : QUICK;
+        if (isDiskNew) {
+            // A new cluster has no traffic yet.
+            return FULL;
+        }
+        // Any live coordinator answers every query, which a cold one would take from it and miss.
+        return isCoordinator && livePeerShare > 0 ? QUICK : DEFERRED;
     }
 }

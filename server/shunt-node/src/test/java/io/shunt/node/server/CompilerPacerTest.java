@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.wire.NodeRole;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class CompilerPacerTest {
-    private static final Duration SECOND = Duration.ofSeconds(1);
-
     /** Flags apply to a whole JVM, so the test starts one. */
     @Test
     void hotMethodReachesC2OnlyAfterThePause() throws Exception {
@@ -36,25 +35,26 @@ final class CompilerPacerTest {
                 .containsPattern("b  4 +\\S+::stepThroughout ");
     }
 
-    @Test
-    void burstOfCompilationPausesProfilingForFiveTimesItsDuration() {
+    @ParameterizedTest
+    @CsvSource({"50, 30", "500, 3"})
+    void compilationPausesProfilingForLongerOnANodeWithLessWork(double cpuMillisPerSecond, long expectedSeconds) {
         var pacer = new CompilerPacer();
 
-        assertThat(pacer.allowsProfiling(SECOND, 150)).isTrue();
-        assertThat(pacer.allowsProfiling(SECOND, 900)).isFalse();
-        assertThat(countPausedSeconds(pacer)).isEqualTo(3);
+        assertThat(pacer.allowsProfiling(110, 10)).isTrue();
+        assertThat(pacer.allowsProfiling(230, 230)).isFalse();
+        assertThat(countPausedSeconds(pacer, cpuMillisPerSecond)).isEqualTo(expectedSeconds);
     }
 
     @Test
-    void pauseEndsTenSecondsAfterAnyBurst() {
+    void compilationDuringAPauseOfTheProcessCountsAsTwoSeconds() {
         var pacer = new CompilerPacer();
-        pacer.allowsProfiling(SECOND, 60_000);
+        pacer.allowsProfiling(0, 60_000);
 
-        assertThat(countPausedSeconds(pacer)).isEqualTo(9);
+        assertThat(countPausedSeconds(pacer, 1_000)).isEqualTo(13);
     }
 
-    private static long countPausedSeconds(CompilerPacer pacer) {
-        return Stream.generate(() -> pacer.allowsProfiling(SECOND, 0))
+    private static long countPausedSeconds(CompilerPacer pacer, double cpuMillisPerSecond) {
+        return Stream.generate(() -> pacer.allowsProfiling(cpuMillisPerSecond, 0))
                 .takeWhile(isAllowed -> !isAllowed)
                 .count();
     }

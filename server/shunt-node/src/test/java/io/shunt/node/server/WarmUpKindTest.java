@@ -9,16 +9,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WarmUpKindTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "first start, INTAKE, true, true, FULL",
-        "power failure, INTAKE, false, true, DEFERRED",
-        "power failure, COORDINATOR, false, true, DEFERRED",
-        "rolling restart, RULE, false, false, QUICK",
-        "rolling restart, COORDINATOR, false, false, FULL",
-        "replaced disk, INTAKE, true, false, QUICK"
+        "first start, INTAKE, true, 0, FULL",
+        "power failure, INTAKE, false, 0, DEFERRED",
+        "power failure, COORDINATOR, false, 0, DEFERRED",
+        "loss of most workers, INTAKE, false, 0.5, DEFERRED",
+        "loss of most coordinators, COORDINATOR, false, 0.1, QUICK",
+        "rolling restart, RULE, false, 0.9, QUICK",
+        "rolling restart, COORDINATOR, false, 0.9, FULL",
+        "replaced disk, INTAKE, true, 1, QUICK"
     })
     void selectsTheWarmUp(
-            String scenario, NodeRole role, boolean isDiskNew, boolean areMostPeersDown, WarmUpKind expected) {
-        assertThat(WarmUpKind.select(role, isDiskNew, areMostPeersDown))
+            String scenario, NodeRole role, boolean isDiskNew, double livePeerShare, WarmUpKind expected) {
+        assertThat(WarmUpKind.select(role, isDiskNew, livePeerShare))
                 .as(scenario)
                 .isEqualTo(expected);
     }
