@@ -55,6 +55,9 @@ public final class HealthMonitor {
         /** The time of the last probe or reply. */
         private long contactedAtNanos;
 
+        /** The time of the first reply on the current connection. Earlier messages have also waited for its handshake. */
+        private long connectedAtNanos = Long.MAX_VALUE;
+
         private long lateSinceNanos = Long.MAX_VALUE;
         private Cancellable recoveryProbe = () -> {};
 
@@ -190,6 +193,7 @@ public final class HealthMonitor {
     void recordReply(NodeModel node, WorkerLoad load, long nowNanos) {
         Link link = requireNonNull(linkById.get(node.getId()));
         link.hasReplied = true;
+        link.connectedAtNanos = Math.min(link.connectedAtNanos, nowNanos);
         link.contactedAtNanos = nowNanos;
         if (node.isSuspect()) {
             link.recoveryProbe.cancel();
@@ -200,7 +204,7 @@ public final class HealthMonitor {
 
     /** Records the latency of a reply to a message of {@code sentNanos}, less the time that the node held it. */
     void recordRoundTrip(NodeModel node, long sentNanos, long heldNanos, long nowNanos, long delayNanos) {
-        if (sentNanos < stallEndNanos) {
+        if (sentNanos < Math.max(stallEndNanos, requireNonNull(linkById.get(node.getId())).connectedAtNanos)) {
             return;
         }
         // A reply waits up to a tick here.
@@ -285,6 +289,11 @@ public final class HealthMonitor {
             node.markSuspect(silentSinceNanos);
             scheduleRecoveryProbe(link);
         }
+    }
+
+    void recordDisconnect(NodeModel node, long nowNanos) {
+        requireNonNull(linkById.get(node.getId())).connectedAtNanos = Long.MAX_VALUE;
+        markSuspect(node, nowNanos);
     }
 
     private void scheduleRecoveryProbe(Link link) {

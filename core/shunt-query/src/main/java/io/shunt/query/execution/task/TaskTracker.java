@@ -200,7 +200,7 @@ public final class TaskTracker {
     public void onDisconnect(Peer peer, long nowNanos) {
         NodeModel node = health.findNode(peer);
         if (node != null) {
-            health.markSuspect(node, nowNanos);
+            health.recordDisconnect(node, nowNanos);
             for (RemoteTask task : listTasksOn(node)) {
                 if (task.getState() == TaskStatus.State.RUNNING) {
                     endTask(task, TaskStatus.State.LOST, nowNanos);
