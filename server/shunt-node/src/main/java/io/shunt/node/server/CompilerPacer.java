@@ -5,6 +5,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides when hot methods reach the C2 compiler, on a node with at most one core, where C2 takes the CPU time of queries.
@@ -35,14 +36,16 @@ final class CompilerPacer {
 
     private record Flag(String name, long pausedValue, long warmUpValue) {}
 
-    /** In a warm-up, a method that runs once for each query reaches the thresholds, and so does the loop of each thread. */
-    private static final List<Flag> FLAGS = List.of(
+    private static final List<Flag> DELAY_FLAGS = List.of(
             new Flag(PROFILING_FLAG, NEVER, ALWAYS),
             // When a newly compiled method, and an interpreted one, collects a profile.
             new Flag("Tier3DelayOn", NEVER, ALWAYS),
             new Flag("Tier0Delay", NEVER, ALWAYS),
             // A method that has reached this percentage of a threshold ignores those three flags.
-            new Flag("TieredOldPercentage", Integer.MAX_VALUE, 1_000),
+            new Flag("TieredOldPercentage", Integer.MAX_VALUE, 1_000));
+
+    /** In a warm-up, a method that runs once for each query reaches the thresholds, and so does the loop of each thread. */
+    private static final List<Flag> THRESHOLD_FLAGS = List.of(
             new Flag("Tier3InvocationThreshold", 200, 60),
             new Flag("Tier3MinInvocationThreshold", 100, 30),
             new Flag("Tier3BackEdgeThreshold", 60_000, 1_000),
@@ -56,12 +59,23 @@ final class CompilerPacer {
     private double debtMillis;
 
     static void pauseProfiling() {
-        FLAGS.forEach(flag -> JVM_FLAGS.setValue(flag.name(), flag.pausedValue()));
+        setFlags(DELAY_FLAGS, Flag::pausedValue);
+        restoreThresholds();
     }
 
     /** Sends methods to C2 after few calls. */
     static void profileForWarmUp() {
-        FLAGS.forEach(flag -> JVM_FLAGS.setValue(flag.name(), flag.warmUpValue()));
+        setFlags(DELAY_FLAGS, Flag::warmUpValue);
+        setFlags(THRESHOLD_FLAGS, Flag::warmUpValue);
+    }
+
+    /** With those of the warm-up, every node would compile the code of a rare event, such as a new epoch, twice and at the same time. */
+    static void restoreThresholds() {
+        setFlags(THRESHOLD_FLAGS, Flag::pausedValue);
+    }
+
+    private static void setFlags(List<Flag> flags, ToLongFunction<Flag> getValue) {
+        flags.forEach(flag -> JVM_FLAGS.setValue(flag.name(), getValue.applyAsLong(flag)));
     }
 
     /** Follows {@link #pauseProfiling}, and blocks until the process has used {@link #PACED_CPU_TIME}. */

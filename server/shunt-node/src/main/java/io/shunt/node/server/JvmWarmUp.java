@@ -61,6 +61,7 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
             }
             if (CONFINES_C2) {
                 CompilerDirectives.endWarmUp();
+                CompilerPacer.restoreThresholds();
             }
         }
         finishRounds(answeredCount);

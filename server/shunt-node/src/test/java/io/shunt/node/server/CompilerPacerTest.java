@@ -14,6 +14,21 @@ final class CompilerPacerTest {
     /** Flags apply to a whole JVM, so the test starts one. */
     @Test
     void hotMethodReachesC2OnlyAfterThePause() throws Exception {
+        assertThat(listCompilations(Node.class))
+                .containsPattern("b  2 +\\S+::stepInPause ")
+                .doesNotContainPattern("b  [34] +\\S+::stepInPause ")
+                .containsPattern("b  2 +\\S+::stepThroughout ")
+                .containsPattern("b  4 +\\S+::stepThroughout ");
+    }
+
+    @Test
+    void rarelyCalledMethodIsCompiledOnlyInTheWarmUp() throws Exception {
+        assertThat(listCompilations(WarmedNode.class))
+                .contains("::stepInWarmUp ")
+                .doesNotContain("::stepAfterWarmUp ");
+    }
+
+    private static String listCompilations(Class<?> mainClass) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -22,17 +37,13 @@ final class CompilerPacerTest {
                         "-Xbatch",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Node.class.getName())
+                        mainClass.getName())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(process.waitFor()).as(output).isZero();
-        assertThat(output)
-                .containsPattern("b  2 +\\S+::stepInPause ")
-                .doesNotContainPattern("b  [34] +\\S+::stepInPause ")
-                .containsPattern("b  2 +\\S+::stepThroughout ")
-                .containsPattern("b  4 +\\S+::stepThroughout ");
+        return output;
     }
 
     @ParameterizedTest
@@ -57,6 +68,33 @@ final class CompilerPacerTest {
         return Stream.generate(() -> pacer.allowsProfiling(cpuMillisPerSecond, 0))
                 .takeWhile(isAllowed -> !isAllowed)
                 .count();
+    }
+
+    static final class WarmedNode {
+        private static final int CALL_COUNT = 150;
+
+        private WarmedNode() {}
+
+        public static void main(String[] arguments) {
+            CompilerPacer.profileForWarmUp();
+            long value = 27;
+            for (int index = 0; index < CALL_COUNT; index++) {
+                value = stepInWarmUp(value);
+            }
+            CompilerPacer.restoreThresholds();
+            for (int index = 0; index < CALL_COUNT; index++) {
+                value = stepAfterWarmUp(value);
+            }
+            System.out.println(value);
+        }
+
+        private static long stepInWarmUp(long value) {
+            return 3 * value + 1;
+        }
+
+        private static long stepAfterWarmUp(long value) {
+            return value / 2 + 1;
+        }
     }
 
     /** Takes the steps of a node whose deferred warm-up begins and is cancelled. */
