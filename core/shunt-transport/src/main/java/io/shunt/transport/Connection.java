@@ -22,10 +22,8 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -41,7 +39,6 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-    private static final long REVOCATION_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A transfer that sends nothing for this long has stalled. */
     private static final Duration MAX_SEND_IDLE_TIME = Duration.ofMillis(500);
@@ -66,7 +63,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     private final DelayEstimator delayEstimator = new DelayEstimator();
     private final Runnable flushTask = this::flush;
     private final Cancellable handshakeTimeout;
-    private Cancellable revocationCheck = () -> {};
     private @Nullable Channel channel;
     private boolean established;
     private boolean closed;
@@ -106,7 +102,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     void detach() {
         closed = true;
         handshakeTimeout.cancel();
-        revocationCheck.cancel();
+        network.revocations().removeConnection(this);
         ChannelPipeline pipeline = requireNonNull(channel).pipeline();
         while (pipeline.last() != null) {
             pipeline.removeLast();
@@ -292,21 +288,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
     /** Throws if the peer's certificate is revoked, and closes this connection if it is revoked later. */
     void requireUnrevoked(RevokedCertificates revoked, SSLSession session) throws SSLPeerUnverifiedException {
         revoked.verifyPeer(session);
-        revocationCheck.cancel();
-        revocationCheck =
-                network.loop().schedule(REVOCATION_CHECK_INTERVAL_NANOS, () -> repeatRevocationCheck(revoked, session));
-    }
-
-    private void repeatRevocationCheck(RevokedCertificates revoked, SSLSession session) {
-        revocationCheck =
-                network.loop().schedule(REVOCATION_CHECK_INTERVAL_NANOS, () -> repeatRevocationCheck(revoked, session));
-        try {
-            revoked.verifyPeer(session);
-        } catch (SSLPeerUnverifiedException e) {
-            close(e);
-        } catch (UncheckedIOException _) {
-            // The file may be halfway through its copy. Each new connection reports the error.
-        }
+        network.revocations().addConnection(this, revoked, session);
     }
 
     void close(Throwable cause) {
@@ -315,7 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
         }
         closed = true;
         handshakeTimeout.cancel();
-        revocationCheck.cancel();
+        network.revocations().removeConnection(this);
         sendBuffer.clear();
         getVersions().removeConnection(this);
         if (channel != null) {

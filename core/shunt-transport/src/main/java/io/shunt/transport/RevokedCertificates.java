@@ -42,6 +42,12 @@ final class RevokedCertificates {
         }
     }
 
+    /** Returns the number of revoked keys, which only grows. */
+    synchronized int countKeys() {
+        readIfChanged();
+        return keys.size();
+    }
+
     /** A malformed file is an error, so that it cannot undo a revocation. */
     private void readIfChanged() {
         long currentBytes = file == null ? 0 : file.toFile().length();
