@@ -40,7 +40,12 @@ final class PhraseSearch {
     private static final int FOLLOWS_TOKEN_BIT = 8;
     private static final int FOLLOWS_SOFT_GAP_BIT = 9;
 
+    private static final boolean[] IS_TOKEN_BYTE = new boolean[0x80];
+
     static {
+        for (int character = 0; character < IS_TOKEN_BYTE.length; character++) {
+            IS_TOKEN_BYTE[character] = findTokenBytes(character) != 0;
+        }
         Arrays.setAll(BYTE_MASKS, index -> index >= 16 ? -1L : (1L << (Byte.SIZE * Math.max(0, index - 8))) - 1);
     }
 
@@ -218,13 +223,13 @@ final class PhraseSearch {
         long firstWord = 0;
         long secondWord = 0;
         for (int index = end - 1; index >= start; index--) {
-            if (findTokenBytes(bytes[index]) != 0) {
+            int tokenEnd = index;
+            for (; index >= start && IS_TOKEN_BYTE[bytes[index] & 0x7F]; index--) {
                 secondWord = secondWord << Byte.SIZE | firstWord >>> (Long.SIZE - Byte.SIZE);
                 firstWord = firstWord << Byte.SIZE | bytes[index] | 0x20;
-                boolean isFull = secondWord >>> (Long.SIZE - Byte.SIZE) != 0;
-                if (isFull && (index == start || findTokenBytes(bytes[index - 1]) == 0)) {
-                    probe(PhraseHash.computeTruncatedKey(firstWord ^ secondWord), filter, keys);
-                }
+            }
+            if (index < tokenEnd && secondWord >>> (Long.SIZE - Byte.SIZE) != 0) {
+                probe(PhraseHash.computeTruncatedKey(firstWord ^ secondWord), filter, keys);
             }
         }
     }
