@@ -130,4 +130,5 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Finishing a change of the replicas](decisions/seal-progress.md)
 - [The order of a scorer's settings](decisions/settings-order.md)
 - [Measuring where the time goes](decisions/time-profile.md)
+- [Where the time goes on the fleet: 0.5.0](decisions/time-on-the-fleet-0.5.md)
 - [Repairs that end](decisions/repair-convergence.md)

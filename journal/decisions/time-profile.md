@@ -24,7 +24,7 @@ A row costs 0.65 ms. With an R of 3 ms, that makes about 8 and 17 ms.
 
 ## The table's layout
 
-No fleet has run with these measurements yet. Each run fills one table, from its `time_profiles`.
+Each run fills one column, from its `time_profiles`. [The first table](time-on-the-fleet-0.5.md) is of 0.5.0.
 
 | Row | Columns | Source |
 | --- | --- | --- |
