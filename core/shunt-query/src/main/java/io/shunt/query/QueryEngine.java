@@ -143,7 +143,9 @@ public final class QueryEngine implements Component {
         queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap);
-        batcher = new Batcher(config, model, loop, pins, writer, queries::getRunningCount);
+        assignments = new AssignmentTracker(context, this::measureLoad);
+        loadMeter = new LoadMeter(loop, config, assignments::hasCalmPeers);
+        batcher = new Batcher(config, model, loadMeter, pins, writer, queries::getRunningCount);
         var selector = new NodeSelector(config, model, policy.ranking(), health, loop.random());
         var results = new ResultReuse(loop, context.metrics(), config, model, deltas, reuseCacheBytes);
         screens = new PipelineFactory(
@@ -158,11 +160,9 @@ public final class QueryEngine implements Component {
                 scoreRecovery,
                 deltas,
                 results);
-        assignments = new AssignmentTracker(context, this::measureLoad);
         router = new PartRouter(tasks, assignments);
         parts = new PartRegistry(sweeps, router, loop);
         screenMetrics = new ScreenMetrics(context.metrics());
-        loadMeter = new LoadMeter(loop, config, assignments::hasCalmPeers);
         shedder = new InputShedder(config);
         overload = new OverloadController(loop);
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
@@ -179,7 +179,6 @@ public final class QueryEngine implements Component {
         if (topology.getEpoch() > topologyEpoch) {
             topologyEpoch = topology.getEpoch();
             pins.onTopology(topology);
-            batcher.onTopology(topology);
             if (assignments.adoptTopology(topology)) {
                 routesEpoch = topologyEpoch;
                 health.setTopology(topology, assignments.getAssignment());

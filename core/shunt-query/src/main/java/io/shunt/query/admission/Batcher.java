@@ -1,9 +1,6 @@
 package io.shunt.query.admission;
 
 import io.shunt.protocol.ScanWriter;
-import io.shunt.protocol.Topology;
-import io.shunt.protocol.runtime.EventLoop;
-import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.SchedulerConfig;
 import java.util.ArrayList;
@@ -27,15 +24,12 @@ public final class Batcher {
 
     private static final double ROW_DELAY_SHARE = 0.4;
 
-    // A screen's pin and write delay nothing while its rows are being joined, so their intervals are at least these
-    // shares of that time.
-    private static final double PIN_JOIN_LATENCY_SHARE = 0.6;
-    private static final double WRITE_JOIN_LATENCY_SHARE = 0.8;
-    private static final int JOIN_LATENCY_SAMPLE_COUNT = 64;
+    /** More concurrent writes would only queue at replicas that are slow or far, and shorten a screen by little. */
+    private static final int CONCURRENT_WRITE_COUNT = 2;
 
     private final SchedulerConfig config;
     private final CostModel model;
-    private final EventLoop loop;
+    private final LoadMeter loadMeter;
     private final PinRounds pins;
     private final ScanWriter writer;
     private final IntSupplier queryCount;
@@ -44,34 +38,34 @@ public final class Batcher {
     private final BatchTimer rowTimer = new BatchTimer();
     private final BatchTimer writeTimer = new BatchTimer();
     private final BatchTimer readTimer = new BatchTimer();
+    private final MedianEstimator joinLatency = new MedianEstimator();
+    private final MedianEstimator writeLatency = new MedianEstimator();
     private List<LongConsumer> waitingReads = new ArrayList<>();
     private int storeCount;
-    private double meanJoinLatencyNanos;
+    private double loopLoad;
 
     /** {@code queryCount} returns the number of running queries. */
     public Batcher(
             SchedulerConfig config,
             CostModel model,
-            EventLoop loop,
+            LoadMeter loadMeter,
             PinRounds pins,
             ScanWriter writer,
             IntSupplier queryCount) {
         this.config = config;
         this.model = model;
-        this.loop = loop;
+        this.loadMeter = loadMeter;
         this.pins = pins;
         this.writer = writer;
         this.queryCount = queryCount;
         this.pacer = new BatchPacer(config, model);
     }
 
-    public void onTopology(Topology topology) {
-        pacer.setIntakeNodeCount(topology.getMembers(NodeRole.INTAKE).size());
-    }
-
     /** Adapts the intervals to the recent load. */
     public void refresh(long nowNanos) {
-        pacer.refresh(queryCount.getAsInt() + storeCount, loop.getBusyNanos(), nowNanos);
+        loopLoad = loadMeter.getTotalLoad(nowNanos);
+        pacer.refresh(queryCount.getAsInt() + storeCount, loopLoad, nowNanos);
+        loadMeter.setElasticLoad(pacer.getElasticLoad());
     }
 
     /** Returns the interval between writes. */
@@ -101,16 +95,8 @@ public final class Batcher {
 
     /** Schedules the next pin round. */
     public void schedulePin(long timeoutNanos, long nowNanos) {
-        schedulePin(getIntervalNanos(), timeoutNanos, nowNanos);
-    }
-
-    public void scheduleScreenPin(long timeoutNanos, long nowNanos) {
-        schedulePin(getScreenIntervalNanos(PIN_JOIN_LATENCY_SHARE), timeoutNanos, nowNanos);
-    }
-
-    private void schedulePin(long intervalNanos, long timeoutNanos, long nowNanos) {
-        double share = Math.min(MAX_PIN_DELAY_SHARE, MIN_PIN_DELAY_SHARE + pacer.getBusyShare() / 2);
-        pinTimer.addQuery(intervalNanos, (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
+        double share = Math.min(MAX_PIN_DELAY_SHARE, MIN_PIN_DELAY_SHARE + loopLoad / 2);
+        pinTimer.addQuery(getIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
     /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */
@@ -127,18 +113,23 @@ public final class Batcher {
 
     /** Like {@link #scheduleWrite}, for scans that are also being joined. */
     public long scheduleScreenWrite(long timeoutNanos, long nowNanos) {
+        long writeNanos = writeLatency.getMedianNanos();
+        // A write delays nothing as long as it ends before the join.
+        long minIntervalNanos = isPaced()
+                ? Math.max(writeNanos / CONCURRENT_WRITE_COUNT, joinLatency.getMedianNanos() - writeNanos)
+                : 0;
         return writeTimer.addQuery(
-                getScreenIntervalNanos(WRITE_JOIN_LATENCY_SHARE), getMaxDelayNanos(timeoutNanos), nowNanos);
-    }
-
-    private long getScreenIntervalNanos(double joinLatencyShare) {
-        return Math.max(getIntervalNanos(), isPaced() ? (long) (joinLatencyShare * meanJoinLatencyNanos) : 0);
+                Math.max(getIntervalNanos(), minIntervalNanos), getMaxDelayNanos(timeoutNanos), nowNanos);
     }
 
     /** Records the time from a screen's arrival to its last verdict. */
     public void recordJoinLatency(long latencyNanos) {
-        long sampleNanos = Math.min(latencyNanos, 2 * config.maxBatchDelayNanos);
-        meanJoinLatencyNanos += (sampleNanos - meanJoinLatencyNanos) / JOIN_LATENCY_SAMPLE_COUNT;
+        joinLatency.recordLatency(latencyNanos);
+    }
+
+    /** Records the time from the flush of a screen's write to its outcome. */
+    public void recordWriteLatency(long latencyNanos) {
+        writeLatency.recordLatency(latencyNanos);
     }
 
     /** Changes the number of running stores, which share writes as queries do. */

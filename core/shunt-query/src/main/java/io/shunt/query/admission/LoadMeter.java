@@ -31,6 +31,7 @@ public final class LoadMeter {
     private long sampledBusyNanos;
     private double busyShare;
     private double stallShare;
+    private double elasticLoad;
     private double ownLoad;
     private double peakLoad;
     private double externalLoad;
@@ -82,6 +83,16 @@ public final class LoadMeter {
         return Math.max(peakLoad, externalLoad);
     }
 
+    /** Sets the busy share that only shortens batches. It yields to further queries, so other nodes do not see it. */
+    void setElasticLoad(double load) {
+        elasticLoad = load;
+    }
+
+    /** Like {@link #getOwnLoad}, with the {@linkplain #setElasticLoad elastic load}. */
+    double getTotalLoad(long nowNanos) {
+        return Math.max(getOwnLoad(nowNanos), busyShare);
+    }
+
     /** Returns the present load of the event loop itself. */
     public double getOwnLoad(long nowNanos) {
         sampleLoad(nowNanos);
@@ -96,7 +107,7 @@ public final class LoadMeter {
             stallShare *= retainedShare;
             ownLoad = cpuProbe.isStarved() || (stallMonitor.isStalling() && hasCalmPeers.getAsBoolean())
                     ? MAX_LOAD
-                    : Math.min(MAX_LOAD, Math.max(busyShare, stallShare / FULL_LOAD_STALL_SHARE));
+                    : Math.min(MAX_LOAD, Math.max(busyShare - elasticLoad, stallShare / FULL_LOAD_STALL_SHARE));
             peakLoad = Math.max(ownLoad, peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS));
             sampledAtNanos = nowNanos;
             sampledBusyNanos = loop.getBusyNanos();

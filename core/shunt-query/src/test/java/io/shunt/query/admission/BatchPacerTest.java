@@ -17,45 +17,63 @@ class BatchPacerTest {
     void neverDelaysASequentialCaller() {
         queryCount = 1;
 
-        assertThat(measureIntervalNanos(400, 1_000, 0.1)).isZero();
+        assertThat(measureIntervalNanos(1_000, 0.1)).isZero();
     }
 
     @Test
-    void writesOftenInASmallIdleCluster() {
-        assertThat(measureIntervalNanos(4, 1_000, 0.1)).isLessThan(3 * MILLISECOND);
+    void writesEveryTickWhileTheLoopAndItsWorkersAreIdle() {
+        assertThat(measureIntervalNanos(1_000, 0.1)).isEqualTo(CONFIG.tickNanos);
     }
 
     @Test
-    void savesMessagesInALargeFleetAtTheSameRate() {
-        assertThat(measureIntervalNanos(400, 1_000, 0.1)).isGreaterThan(20 * MILLISECOND);
+    void lengthensTheIntervalAsTheLoopFills() {
+        assertThat(measureIntervalNanos(1_000, 0.5)).isBetween(3 * MILLISECOND, 5 * MILLISECOND);
+        assertThat(measureIntervalNanos(1_000, 0.6)).isGreaterThan(20 * MILLISECOND);
+    }
+
+    @Test
+    void spendsNoIdleTimeOfTheLoopWhileWorkersAreHalfBusy() {
+        fillPool(model.getJoinPool(), 4, 1, 0.5);
+
+        assertThat(measureIntervalNanos(1_000, 0.1)).isGreaterThan(20 * MILLISECOND);
+    }
+
+    @Test
+    void countsOnlyMessagesFromSpareTimeAsElasticLoad() {
+        // 400 exchanges a second take 0.12 cores at this end.
+        assertThat(runPacer(1_000, 0.4).getElasticLoad()).isBetween(0.1, 0.12);
+        assertThat(runPacer(1_000, 0.7).getElasticLoad()).isZero();
     }
 
     @Test
     void writesOftenIfThatCostsLittleBesideTheRows() {
-        assertThat(measureIntervalNanos(400, 20_000, 0.1)).isEqualTo(CONFIG.tickNanos);
+        assertThat(measureIntervalNanos(25_000, 0.6)).isEqualTo(CONFIG.tickNanos);
     }
 
     @Test
     void savesMessagesWhileWorkersAreFull() {
-        long idleNanos = measureIntervalNanos(4, 10_000, 0.1);
+        assertThat(measureIntervalNanos(10_000, 0.1)).isEqualTo(CONFIG.tickNanos);
         fillPool(model.getJoinPool(), 4, 1, 1);
 
-        assertThat(measureIntervalNanos(4, 10_000, 0.1)).isBetween(3 * idleNanos, 5 * idleNanos);
+        assertThat(measureIntervalNanos(10_000, 0.1)).isBetween(9 * MILLISECOND, 11 * MILLISECOND);
     }
 
     @Test
     void savesMessagesWhileTheEventLoopIsBusy() {
-        assertThat(measureIntervalNanos(4, 1_000, 0.8)).isGreaterThan(10 * MILLISECOND);
+        assertThat(measureIntervalNanos(1_000, 0.8)).isGreaterThan(10 * MILLISECOND);
     }
 
-    private long measureIntervalNanos(int intakeNodeCount, int rowsPerSecond, double busyShare) {
+    private long measureIntervalNanos(int rowsPerSecond, double loopLoad) {
+        return runPacer(rowsPerSecond, loopLoad).getIntervalNanos();
+    }
+
+    private BatchPacer runPacer(int rowsPerSecond, double loopLoad) {
         var pacer = new BatchPacer(CONFIG, model);
-        pacer.setIntakeNodeCount(intakeNodeCount);
         for (long nowNanos = 10 * MILLISECOND; nowNanos <= 2_000 * MILLISECOND; nowNanos += 10 * MILLISECOND) {
             pacer.recordScreenedRows(rowsPerSecond / 100);
             pacer.recordWrite(4);
-            pacer.refresh(queryCount, (long) (busyShare * (double) nowNanos), nowNanos);
+            pacer.refresh(queryCount, loopLoad, nowNanos);
         }
-        return pacer.getIntervalNanos();
+        return pacer;
     }
 }

@@ -24,16 +24,15 @@ class BatcherTest implements VersionPinner, ScanWriter {
 
     private final SimulatedEventLoop loop = new SimulatedEventLoop(new VirtualScheduler(1));
     private final PinRounds pins = new PinRounds(this, loop, _ -> {});
+    private final LoadMeter loadMeter = new LoadMeter(loop, CONFIG, () -> false);
     private int queryCount = 100;
     private int pinRoundCount;
-    private final Batcher batcher = new Batcher(CONFIG, createCostModel(), loop, pins, this, () -> queryCount);
+    private final Batcher batcher = new Batcher(CONFIG, createCostModel(), loadMeter, pins, this, () -> queryCount);
 
-    /** Sends a write and a pin round at {@link #START_NANOS}, after joins that took 20 ms. */
+    /** Sends a write and a pin round at {@link #START_NANOS}, after joins of 20 ms and writes of 4 ms. */
     @BeforeEach
     void recordSlowJoins() {
-        for (int index = 0; index < 1_000; index++) {
-            batcher.recordJoinLatency(20 * MILLISECOND);
-        }
+        recordLatencies(20, 4);
         batcher.refresh(START_NANOS);
         batcher.schedulePin(TIMEOUT_NANOS, START_NANOS);
         batcher.scheduleWrite(TIMEOUT_NANOS, START_NANOS);
@@ -44,6 +43,24 @@ class BatcherTest implements VersionPinner, ScanWriter {
     void delaysTheWriteOfAScreenWhileItsJoinWouldBeLater() {
         assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
                 .isBetween(15 * MILLISECOND, 17 * MILLISECOND);
+    }
+
+    @Test
+    void keepsTwoWritesInFlightToSlowReplicas() {
+        recordLatencies(5, 30);
+
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+                .isBetween(14 * MILLISECOND, 16 * MILLISECOND);
+    }
+
+    @Test
+    void ignoresAMinorityOfStalledJoins() {
+        for (int index = 0; index < 1_000; index++) {
+            batcher.recordJoinLatency((index % 4 == 0 ? 200 : 5) * MILLISECOND);
+        }
+
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+                .isLessThan(3 * MILLISECOND);
     }
 
     @Test
@@ -62,14 +79,31 @@ class BatcherTest implements VersionPinner, ScanWriter {
     }
 
     @Test
-    void sendsThePinOfAnIdleLoopWithinAThirdOfTheLongestWriteDelay() {
+    void sendsThePinOfAnIdleLoopAfterOneTick() {
         pins.add(_ -> {});
-        batcher.scheduleScreenPin(TIMEOUT_NANOS, START_NANOS);
+        batcher.schedulePin(TIMEOUT_NANOS, START_NANOS);
 
-        batcher.flushIfDue(START_NANOS + 7 * MILLISECOND);
+        batcher.flushIfDue(START_NANOS + CONFIG.tickNanos - 1);
         assertThat(pinRoundCount).isZero();
-        batcher.flushIfDue(START_NANOS + 8 * MILLISECOND);
+        batcher.flushIfDue(START_NANOS + CONFIG.tickNanos);
         assertThat(pinRoundCount).isOne();
+    }
+
+    @Test
+    void treatsAnIdleLoopThatWaitsForItsCoreAsFull() {
+        for (int index = 0; index < 5; index++) {
+            loadMeter.recordTick(15 * MILLISECOND);
+        }
+        batcher.refresh(START_NANOS + 10 * MILLISECOND);
+
+        assertThat(batcher.getIntervalNanos()).isGreaterThan(CONFIG.maxBatchDelayNanos);
+    }
+
+    private void recordLatencies(int joinMillis, int writeMillis) {
+        for (int index = 0; index < 1_000; index++) {
+            batcher.recordJoinLatency(joinMillis * MILLISECOND);
+            batcher.recordWriteLatency(writeMillis * MILLISECOND);
+        }
     }
 
     @Override

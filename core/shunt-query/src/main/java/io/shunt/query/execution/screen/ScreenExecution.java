@@ -96,7 +96,7 @@ public final class ScreenExecution extends QueryExecution {
     @Override
     protected void start(long nowNanos) {
         long timeoutNanos = request.getTimeoutNanos();
-        batcher.scheduleScreenPin(timeoutNanos, nowNanos);
+        batcher.schedulePin(timeoutNanos, nowNanos);
         rowsDueNanos = batcher.scheduleRows(request.message().getScreen().getScansCount(), timeoutNanos, nowNanos);
         writeFlushNanos = nowNanos;
         memory.reserve(decoder.estimateHeapBytes());
@@ -347,6 +347,7 @@ public final class ScreenExecution extends QueryExecution {
 
     private void onWriteEnded(@Nullable Failure failure) {
         long nowNanos = nanoTime();
+        batcher.recordWriteLatency(nowNanos - writeFlushNanos);
         recordStage(ScreenMetrics.Stage.WRITE_SENT, writeFlushNanos);
         recordStage(ScreenMetrics.Stage.STORED, nowNanos);
         if (!isResponding() && !isEnded()) {
