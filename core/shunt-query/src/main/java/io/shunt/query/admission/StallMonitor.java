@@ -24,6 +24,7 @@ final class StallMonitor {
     private final EventLoop loop;
     private double stallShare;
     private long stallEndNanos;
+    private boolean isSampling;
     private boolean isStalling;
 
     StallMonitor(EventLoop loop) {
@@ -44,8 +45,9 @@ final class StallMonitor {
         long newNanos = Math.min(stallNanos, nowNanos - stallEndNanos);
         stallShare = getStallShare(nowNanos) + Math.min(newNanos, MAX_STALL_NANOS) / MEMORY_NANOS;
         stallEndNanos = nowNanos;
-        if (!isStalling && stallShare > STALLING_SHARE) {
-            isStalling = true;
+        isStalling |= stallShare > STALLING_SHARE;
+        if (!isSampling && stallShare > RECOVERED_SHARE) {
+            isSampling = true;
             scheduleSample();
         }
     }
@@ -54,14 +56,15 @@ final class StallMonitor {
         return stallShare * Math.exp((stallEndNanos - nowNanos) / MEMORY_NANOS);
     }
 
-    /** A loop whose queries have left has no ticks. */
+    /** A loop has no ticks between its queries, or after they have left, so ticks alone would miss stalls. */
     private void scheduleSample() {
         long dueNanos = loop.nanoTime() + SAMPLE_INTERVAL_NANOS;
         long startCpuNanos = loop.getCpuNanos();
         loop.schedule(SAMPLE_INTERVAL_NANOS, () -> {
             recordDelay(loop.nanoTime() - dueNanos - (loop.getCpuNanos() - startCpuNanos));
-            isStalling = getStallShare(loop.nanoTime()) > RECOVERED_SHARE;
-            if (isStalling) {
+            isSampling = getStallShare(loop.nanoTime()) > RECOVERED_SHARE;
+            isStalling &= isSampling;
+            if (isSampling) {
                 scheduleSample();
             }
         });

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StallMonitorTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
-    private final StallMonitor monitor = new StallMonitor(new SimulatedEventLoop(scheduler));
+    private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
+    private final StallMonitor monitor = new StallMonitor(loop);
 
     @ParameterizedTest
     @CsvSource({"40, 40, true", "20, 180, false", "8, 2, false", "1000, 1000, false"})
@@ -30,6 +31,21 @@ class StallMonitorTest {
 
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(monitor.isStalling()).isFalse();
+    }
+
+    @Test
+    void samplesTheStallsOfAnIdleLoopAfterTicksHaveSeenAFew() {
+        for (int index = 0; index < 40; index++) {
+            scheduler.runFor(Duration.ofMillis(40));
+            loop.pause();
+            scheduler.runFor(Duration.ofMillis(40));
+            loop.resume();
+            if (index % 4 == 0) {
+                monitor.recordDelay(40 * MILLISECOND);
+            }
+        }
+
+        assertThat(monitor.isStalling()).isTrue();
     }
 
     private void recordStalls(long stallMillis, long gapMillis) {
