@@ -34,12 +34,11 @@ class JoinAheadTest {
     void joinsAgainButWritesOnceWhenThePinHasANewerVersion() {
         TestCluster cluster = createBusyCluster();
         cluster.workers.values().forEach(worker -> worker.versions.add(2L));
-        cluster.catalogAvailable = false;
+        cluster.pinDelayNanos = 5_000_000;
         long requestId = cluster.screen(SCANS, 300);
         cluster.runUntilTask(JoinAheadTest::hasScan);
 
         cluster.activeVersion = 2;
-        cluster.catalogAvailable = true;
 
         assertExactResult(cluster.await(requestId), SCANS, 2);
         assertThat(joinedVersions).containsExactly(1L, 2L);
