@@ -1,6 +1,5 @@
 package io.shunt.query.execution.sweep;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -222,7 +221,7 @@ final class ExchangeSource {
                 return;
             }
         }
-        sweep.fail(failure);
+        sweep.onPartFailure(failure, nowNanos);
     }
 
     /** Lets the coordinators forget the part. They do so by themselves at its deadline. */
@@ -234,7 +233,7 @@ final class ExchangeSource {
             }
             task.tracker.cancelTask(task, nowNanos);
         }
-        if (winner != null && getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS) {
+        if (winner != null && (!sweep.isEnded() || getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS)) {
             winner.sendCancellation();
         }
         if (!sweep.isEnded()) {
@@ -249,8 +248,7 @@ final class ExchangeSource {
     }
 
     boolean isSweepShed() {
-        Failure failure = sweep.getFailure();
-        return failure != null && failure.getCode().equals(ErrorCode.OVERLOADED.name());
+        return sweep.isShed();
     }
 
     boolean isObsolete() {
@@ -275,9 +273,8 @@ final class ExchangeSource {
     }
 
     int getPartReplanCount() {
-        return winner == null
-                ? 0
-                : requireNonNull(winner.result.findCompleteSummary()).getReplanCount();
+        ResultSummary summary = winner == null ? null : winner.result.findCompleteSummary();
+        return summary == null ? 0 : summary.getReplanCount();
     }
 
     /** Appends the trace of the winning part, if it sent one. */

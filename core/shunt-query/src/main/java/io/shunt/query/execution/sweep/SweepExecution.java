@@ -49,8 +49,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root of a sweep. It pins once, has each part computed by the home of its stations, and merges results that all
- * have the same snapshot.
+ * The root of a sweep. It has each part computed by the home of its stations, pins once meanwhile, and merges results that all
+ * have the pinned snapshot.
  */
 public final class SweepExecution extends QueryExecution {
     /**
@@ -74,6 +74,11 @@ public final class SweepExecution extends QueryExecution {
 
     private long versionCheckedNanos;
     private @Nullable RowCounter counter;
+    /** Null unless the parts have started and the first pin is outstanding. */
+    private @Nullable Speculation speculation;
+
+    /** Parts that started under an earlier pin. After a {@code failure}, they have been released. */
+    private record Speculation(long topologyEpoch, @Nullable Failure failure) {}
 
     /** Throws {@link ShuntException} if the window or the filter is invalid. */
     public SweepExecution(
@@ -125,10 +130,62 @@ public final class SweepExecution extends QueryExecution {
         memory.reserve(estimateRequestBytes(query));
         versionCheckedNanos = nowNanos;
         requestPin(pins, this::onPinned);
+        Pin newestPin = pins.findNewestPin();
+        // The parts of a recall, or of an earlier attempt, would lose their work to a request under an outdated
+        // topology.
+        if (!query.hasRecall()
+                && query.getPartCoordinatorsCount() == 0
+                && newestPin != null
+                && newestPin.ruleVersion() > 0
+                && newestPin.topology().getEpoch() == router.getTopology().getEpoch()) {
+            startPartsBeforePin(newestPin, nowNanos);
+        }
     }
 
-    /** Parts start after the pin, because its topology has every station and replica address that a writer used. */
+    /** The parts run while the catalog answers. Nothing of theirs reaches the caller unless the sweep's own pin confirms them. */
+    private void startPartsBeforePin(Pin newestPin, long nowNanos) {
+        try {
+            planParts(newestPin, selectSnapshot(newestPin), nowNanos);
+        } catch (ShuntException _) {
+            // The sweep's own pin decides whether it is refused.
+            return;
+        }
+        speculation = new Speculation(router.getTopology().getEpoch(), null);
+        startParts(nowNanos);
+    }
+
+    /**
+     * The pin's topology has every station and replica that a writer used before this sweep arrived. Parts that started under
+     * the same epoch and snapshot therefore read the right replicas, and they did so after that arrival.
+     */
     private void onPinned(Pin pin) {
+        long nowNanos = nanoTime();
+        Speculation earlyStart = speculation;
+        speculation = null;
+        Snapshot previousSnapshot = plan == null ? null : plan.getSnapshot();
+        Snapshot snapshot = selectSnapshot(pin);
+        if (earlyStart == null
+                || earlyStart.topologyEpoch() != router.getTopology().getEpoch()
+                || !snapshot.equals(previousSnapshot)) {
+            if (earlyStart != null) {
+                // New parts rebase the cache's verdicts for later sweeps too, which running ones would not.
+                sources.forEach(source -> source.release(nowNanos));
+                sources.clear();
+            }
+            planParts(pin, snapshot, nowNanos);
+            startParts(nowNanos);
+        } else if (earlyStart.failure() != null) {
+            fail(earlyStart.failure());
+            return;
+        }
+        if (request.message().getProgressIntervalMicros() > 0) {
+            sendProgress(nowNanos);
+        }
+        onPartResult();
+    }
+
+    /** Throws {@link ShuntException} if the sweep cannot run under {@code pin}. */
+    private Snapshot selectSnapshot(Pin pin) {
         pin.topology()
                 .checkStationsKnown(
                         ScanCodec.decodeTime(query.getFrom()), tracker.getLoop().wallTimeMillis());
@@ -136,25 +193,32 @@ public final class SweepExecution extends QueryExecution {
         if (!FeatureGate.V0_6.isOpen(state) && RuleValidator.hasNaOrIdNumber(RuleCodec.decode(query.getWhere()))) {
             FeatureGate.V0_6.requireOpen(state, "a un_number with NA or ID");
         }
-        long nowNanos = nanoTime();
-        List<String> previousCoordinators =
-                sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
-        List<ExchangeSource> previousSources = List.copyOf(sources);
-        boolean isStep = query.getRecall().hasStep();
-        Snapshot active = isStep ? Snapshot.ofJob(query.getRecall().getStep().getSnapshot(), pin) : Snapshot.of(pin);
-        Snapshot snapshot =
-                query.hasScorerDigest() ? active.withScorers(pin.topology(), query.getScorerDigest()) : active;
-        partQuery = snapshot.scorerDigest() == active.scorerDigest()
+        Snapshot active = query.getRecall().hasStep()
+                ? Snapshot.ofJob(query.getRecall().getStep().getSnapshot(), pin)
+                : Snapshot.of(pin);
+        return query.hasScorerDigest() ? active.withScorers(pin.topology(), query.getScorerDigest()) : active;
+    }
+
+    private void planParts(Pin pin, Snapshot snapshot, long nowNanos) {
+        partQuery = snapshot.scorerDigest() == pin.getScorerDigest()
                 ? query.toBuilder().clearScorerDigest().build()
                 : query;
         // A step has one part, although its group may have several homes, because each part would leave other slices.
+        boolean isStep = query.getRecall().hasStep();
         plan = Planner.planSweep(
                 query,
                 snapshot,
                 router.getTopology(),
                 station -> selectHomeId(isStep ? query.getStations(0) : station, nowNanos));
         checkScorerChange(pin);
-        List<PlanNode.Exchange.Part> parts = ((PlanNode.Exchange) plan.getLeaf()).parts();
+    }
+
+    private void startParts(long nowNanos) {
+        List<String> previousCoordinators =
+                sources.isEmpty() ? query.getPartCoordinatorsList() : listPartCoordinators();
+        List<ExchangeSource> previousSources = List.copyOf(sources);
+        List<PlanNode.Exchange.Part> parts =
+                ((PlanNode.Exchange) requireNonNull(plan).getLeaf()).parts();
         sources.clear();
         for (PlanNode.Exchange.Part part : parts) {
             String previousCoordinator =
@@ -163,10 +227,6 @@ public final class SweepExecution extends QueryExecution {
             sources.getLast().start(previousCoordinator, nowNanos);
         }
         previousSources.forEach(source -> source.release(nowNanos));
-        if (request.message().getProgressIntervalMicros() > 0) {
-            sendProgress(nowNanos);
-        }
-        onPartResult();
     }
 
     /** A rebase keeps the parts that are running, although their groups may have moved. */
@@ -213,7 +273,25 @@ public final class SweepExecution extends QueryExecution {
         reservedBytes = resultBytes;
     }
 
+    /** Before the pin, the cause may be an outdated snapshot or topology, so the failure waits for it. */
+    void onPartFailure(Failure failure, long nowNanos) {
+        if (speculation == null) {
+            fail(failure);
+        } else {
+            speculation = new Speculation(speculation.topologyEpoch(), failure);
+            sources.forEach(source -> source.release(nowNanos));
+        }
+    }
+
+    boolean isShed() {
+        Failure failure = speculation != null && speculation.failure() != null ? speculation.failure() : getFailure();
+        return failure != null && failure.getCode().equals(ErrorCode.OVERLOADED.name());
+    }
+
     void onPartResult() {
+        if (speculation != null) {
+            return;
+        }
         Snapshot snapshot = requireNonNull(plan).getSnapshot();
         List<ResultPages> results = new ArrayList<>(sources.size());
         long rowCount = 0;
@@ -247,6 +325,10 @@ public final class SweepExecution extends QueryExecution {
     @Override
     protected void onTick(long nowNanos) {
         reserveResultBytes();
+        sources.forEach(source -> source.restartIfIdle(nowNanos));
+        if (speculation != null) {
+            return;
+        }
         if (nowNanos - versionCheckedNanos > SHORT_SWEEP_NANOS
                 && sources.stream().anyMatch(ExchangeSource::lacksRuleVersion)) {
             versionCheckedNanos = nowNanos;
@@ -256,7 +338,6 @@ public final class SweepExecution extends QueryExecution {
                 }
             }));
         }
-        sources.forEach(source -> source.restartIfIdle(nowNanos));
         if (plan != null
                 && counter == null
                 && !query.hasRecall()
