@@ -54,6 +54,7 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
     private static SchedulerConfig createEarlyBindingConfig(Tuning tuning) {
         tuning.setDefault("window_batches", UNLIMITED);
         tuning.setDefault("batch_overrun_ms", UNLIMITED);
+        tuning.setDefault("read_hedge_ratio", UNLIMITED);
         return new SchedulerConfig(tuning);
     }
 

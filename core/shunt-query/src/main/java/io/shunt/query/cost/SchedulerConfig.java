@@ -41,6 +41,8 @@ public final class SchedulerConfig {
     /** More shards on a worker even out more skew, but move the queue from the coordinators back to the worker. */
     public final int shardsPerWorker;
 
+    /** Further replicas are asked for a first page that has taken this many times the median. */
+    public final double readHedgeRatio;
     /** A part reads this many further pages at once, so that a large sweep leaves the event loop to other queries too. */
     public final int maxPageReadCount;
     /** A part stops reading while this many of its rows are unfinished. They fit into a survivor space. */
@@ -64,6 +66,7 @@ public final class SchedulerConfig {
 
         workersPerShard = tuning.takeCount("workers_per_shard", 24);
         shardsPerWorker = tuning.takeCount("shards_per_worker", 3);
+        readHedgeRatio = tuning.takeNumber("read_hedge_ratio", 1.25, 0);
         maxPageReadCount = tuning.takeCount("max_page_reads", 4);
         maxUnfinishedRowCount = tuning.takeCount("max_unfinished_rows", 8_192);
     }

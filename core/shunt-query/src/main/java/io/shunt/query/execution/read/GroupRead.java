@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a sweep's rows from one replica group, as the union of a {@link ReadQuorum}'s paged lists. Rows from unfinished
  * lists are kept: they are stored scans, and the row key makes each count once.
  *
- * <p>A list can be too slow although none of its pages is late, so the lists are also compared with each other.
+ * <p>If a first page is late, further replicas are asked, and the first lists that make a quorum count. A list can be too slow although none of its pages is late, so the lists are also compared with each other.
  */
 final class GroupRead {
 
@@ -49,6 +49,14 @@ final class GroupRead {
     private ReadQuorum quorum;
     private boolean hasStartedTrial;
     private long startNanos;
+    private Hedge hedge = Hedge.POSSIBLE;
+
+    private enum Hedge {
+        POSSIBLE,
+        /** A replica scores the rows, which a hedge would have a worker repeat. */
+        EXCLUDED,
+        STARTED
+    }
 
     private enum State {
         IDLE,
@@ -72,6 +80,7 @@ final class GroupRead {
     void start(boolean scoresAtReplica, long nowNanos) {
         startNanos = nowNanos;
         scoringReplica = scoresAtReplica ? replicas.getFirst() : null;
+        hedge = scoresAtReplica ? Hedge.EXCLUDED : Hedge.POSSIBLE;
         startReads(0, nowNanos);
     }
 
@@ -113,6 +122,41 @@ final class GroupRead {
             replica.continueRead(nowNanos);
         }
         startReads(0, nowNanos);
+        if (hedge == Hedge.POSSIBLE && scan.isHedgeDue(nowNanos - startNanos)) {
+            hedge = Hedge.STARTED;
+            scan.scheduleReads(this::sendHedges, nowNanos);
+        }
+    }
+
+    /** Asks one replica more than there are late lists, because among a sweep's many groups some hedge would be late too. */
+    private void sendHedges(long nowNanos) {
+        int lateCount = group.getReadQuorum() - countStartedLists();
+        if (lateCount > 0 && !quorum.isReached()) {
+            startReads(lateCount + 1, nowNanos);
+        }
+    }
+
+    /** Counts the lists that have delivered a page and are not paused. */
+    private int countStartedLists() {
+        return (int) replicas.stream()
+                .filter(replica -> replica.pageCount > 0 && !replica.isPaused)
+                .count();
+    }
+
+    /** Cancels the reads that have lost to a hedge. A probe shows whether their replicas are silent or delayed. */
+    private void cancelLateReads(long nowNanos) {
+        for (Replica replica : replicas) {
+            ReadTask task = replica.task;
+            if (task != null && replica.state == State.READING && task.getState() == TaskStatus.State.RUNNING) {
+                if (task.sentNanos == startNanos) {
+                    task.probeNode(nowNanos);
+                    task.tracker.cancelTask(task, nowNanos);
+                } else if (replica.pageCount == 0) {
+                    // The reply of a hedge is on its way.
+                    task.tracker.endTask(task, TaskStatus.State.CANCELLED, nowNanos);
+                }
+            }
+        }
     }
 
     private void startReads(int spareCount, long nowNanos) {
@@ -322,6 +366,14 @@ final class GroupRead {
             cursor = page.getNextCursor();
             if (!isBetweenPages) {
                 quorum.recordComplete(node);
+            }
+            if (pageCount == 0 && !equals(scoringReplica)) {
+                scan.recordFirstPage(attempt.task.getElapsedNanos(nowNanos));
+            }
+            if (hedge == Hedge.STARTED && quorum.isReached()) {
+                cancelLateReads(nowNanos);
+            } else if (hedge == Hedge.STARTED && isBetweenPages && pageCount == 0) {
+                isPaused = countStartedLists() >= group.getReadQuorum();
             }
             pageCount++;
             readNanos += attempt.task.getElapsedNanos(nowNanos);

@@ -26,14 +26,19 @@ import io.shunt.query.replan.Reoptimizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.QuorumScan}: it chooses the replicas of each group, and paces their pages. */
 public final class ScanExecution implements PartInput {
+    /** The rows of a group that expects more take several pages, and a hedge would add as much work as it saves time. */
+    private static final int MAX_HEDGED_ROW_COUNT = 1_000;
+
     private final SchedulerConfig config;
     private final CostModel model;
     private final TaskTracker tasks;
+    private final ReadHedgeTimer hedgeTimer;
     private final Batcher batcher;
     private final RowPipeline pipeline;
     private final Topology topology;
@@ -46,6 +51,7 @@ public final class ScanExecution implements PartInput {
     public ScanExecution(
             RowScheduler scheduler,
             TaskTracker tasks,
+            ReadHedgeTimer hedgeTimer,
             RowPipeline pipeline,
             Topology topology,
             RandomGenerator random) {
@@ -53,6 +59,7 @@ public final class ScanExecution implements PartInput {
         this.config = scheduler.getConfig();
         this.model = scheduler.getCostModel();
         this.tasks = tasks;
+        this.hedgeTimer = hedgeTimer;
         this.batcher = scheduler.getBatcher();
         this.pipeline = pipeline;
         this.topology = topology;
@@ -60,10 +67,26 @@ public final class ScanExecution implements PartInput {
 
     @Override
     public void start(long nowNanos) {
+        scheduleReads(this::startReads, nowNanos);
+    }
+
+    /** Runs {@code sendReads} when the event loop can afford their packets. */
+    void scheduleReads(LongConsumer sendReads, long nowNanos) {
         batcher.scheduleReads(
                 pipeline.getTimeoutNanos(),
                 nowNanos,
-                sendNanos -> pipeline.runStep(sendNanos, () -> startReads(sendNanos)));
+                sendNanos -> pipeline.runStep(sendNanos, () -> sendReads.accept(sendNanos)));
+    }
+
+    /** Returns whether a first page that has taken {@code elapsedNanos} is worth a read from further replicas. */
+    boolean isHedgeDue(long elapsedNanos) {
+        return elapsedNanos > hedgeTimer.getDelayNanos(pipeline.getTimeoutNanos())
+                && pipeline.getLedger().getRows().size() + pipeline.estimateUnreadRowCount()
+                        <= (double) MAX_HEDGED_ROW_COUNT * reads.size();
+    }
+
+    void recordFirstPage(long latencyNanos) {
+        hedgeTimer.recordLatency(latencyNanos);
     }
 
     private void startReads(long nowNanos) {

@@ -81,7 +81,8 @@ final class PartExecution implements RowPipeline.Listener {
                         topology,
                         request.message().getSweep(),
                         random)
-                : new ScanExecution(pipelines.getScheduler(), tasks, pipeline, topology, random);
+                : new ScanExecution(
+                        pipelines.getScheduler(), tasks, registry.readHedgeTimer, pipeline, topology, random);
     }
 
     private Plan createPlan(ClientRequest request) {

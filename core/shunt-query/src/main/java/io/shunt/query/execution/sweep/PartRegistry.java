@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.cost.Estimates;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.pipeline.PipelineFactory;
+import io.shunt.query.execution.read.ReadHedgeTimer;
 import io.shunt.query.plan.Plan;
 import io.shunt.query.plan.PlanNode;
 import java.util.HashMap;
@@ -19,6 +20,8 @@ import java.util.Map;
 
 /** The parts of sweeps that this coordinator computes. A part lasts until every root has released it, or its deadline. */
 public final class PartRegistry {
+
+    final ReadHedgeTimer readHedgeTimer;
 
     private final PipelineFactory pipelines;
     private final PartRouter router;
@@ -45,6 +48,7 @@ public final class PartRegistry {
         this.pipelines = pipelines;
         this.router = router;
         this.loop = loop;
+        this.readHedgeTimer = new ReadHedgeTimer(pipelines.getScheduler().getConfig());
     }
 
     Topology getTopology() {
