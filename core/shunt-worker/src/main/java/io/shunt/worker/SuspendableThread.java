@@ -54,6 +54,7 @@ public final class SuspendableThread extends Thread {
     @Override
     public void run() {
         try {
+            TimeSlice.LONG.applyToCurrentThread();
             super.run();
         } finally {
             try {

@@ -20,10 +20,12 @@ import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.transport.NettyEventLoop;
 import io.shunt.transport.NettyNetwork;
 import io.shunt.transport.NodeCredentials;
 import io.shunt.transport.TransportFaults;
+import io.shunt.worker.TimeSlice;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,11 @@ final class ServerLoop implements AutoCloseable {
         ClusterConfig config = clusterFile.config();
         ServerLoop first = earlierLoops.isEmpty() ? null : earlierLoops.getFirst();
         loop = new NettyEventLoop(first == null ? "event-loop" : "event-loop-" + earlierLoops.size(), metrics);
+        NodeRole role = config.getMember(options.nodeId()).role();
+        // A join worker's loop joins rows itself, or passes its slice on to the threads that do.
+        loop.execute(
+                (role == NodeRole.RULE || role == NodeRole.MIXED ? TimeSlice.LONG : TimeSlice.SHORT)
+                        ::applyToCurrentThread);
         faults = options.faultFile() == null
                 ? null
                 : new FaultInjector(config, config.getMember(options.nodeId()), loop);

@@ -28,11 +28,13 @@ import io.shunt.raft.RatisLog;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.worker.ThreadProcessor;
+import io.shunt.worker.TimeSlice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and files of one event loop of a real node. */
@@ -58,6 +60,15 @@ final class ServerResources extends ThreadResources {
         config = clusterFile.config();
         this.options = options;
         this.faults = faults;
+    }
+
+    @Override
+    public BackgroundExecutor createExecutor(String name) {
+        BackgroundExecutor executor = super.createExecutor(name);
+        if (name.equals("scan-write")) {
+            executor.submit(Executors.callable(TimeSlice.SHORT::applyToCurrentThread), _ -> {}, _ -> {});
+        }
+        return executor;
     }
 
     /** With one core or less, a thread for joins would add hand-offs and no parallelism. */
