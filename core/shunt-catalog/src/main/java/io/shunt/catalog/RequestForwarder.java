@@ -115,6 +115,10 @@ final class RequestForwarder {
                 .build();
     }
 
+    private static long getGenerationNumber(Pin pin) {
+        return pin.topology().getState().getGeneration().getNumber();
+    }
+
     private final class Call {
         private final long id = loop.random().nextLong() | 1;
         private final CatalogRequest request;
@@ -133,6 +137,7 @@ final class RequestForwarder {
         private long leaderSilentSinceNanos;
         private long answeredNanos;
         private int responseBytes;
+        private long startGenerationNumber;
         private Cancellable timeout = () -> {};
 
         /** The pin round or the poll timer that the call waits for. */
@@ -171,6 +176,7 @@ final class RequestForwarder {
             if (grant != null) {
                 forwarded.setAuthor(grant.getName()).setTokenHash(grant.getTokenHash());
             }
+            startGenerationNumber = getGenerationNumber(pin);
             isSent = true;
             recordProgress();
             poll();
@@ -205,6 +211,10 @@ final class RequestForwarder {
             if (reply.hasResponse()) {
                 onResponse(sender, reply);
             } else if (reply.hasRedirect()) {
+                if (getGenerationNumber(pinner.getStablePin()) > startGenerationNumber) {
+                    // The next generation may have no leader until an added replica has copied the history.
+                    recordProgress();
+                }
                 if (sender.getId().equals(replicaId)) {
                     boolean namesOther = replicaIds.contains(reply.getRedirect())
                             && !reply.getRedirect().equals(replicaId);

@@ -175,6 +175,20 @@ class SealTest {
     }
 
     @Test
+    void additionIsConfirmedAfterACopyOfTheHistoryThatOutlastsTheProgressTimeout() {
+        startReplacementOfDeadReplica();
+        CompletableFuture<CatalogResponse> seal = cluster.startCall(createAddition("catalog-3"));
+        cluster.runUntil(() -> cluster.getLog(0).haltReason != null);
+
+        cluster.log.setLeader(null);
+        cluster.scheduler.runFor(Duration.ofSeconds(6));
+        assertThat(seal).isNotDone();
+        cluster.log.setLeader("catalog-0");
+
+        assertThat(cluster.await(seal).getFailure().getMessage()).isEmpty();
+    }
+
+    @Test
     void addedReplicaAnswersNoPinBeforeItHasTheLogIfItHasRestartedSinceTheSeal() {
         cluster.upsert("ivory");
         startReplacementOfDeadReplica();
