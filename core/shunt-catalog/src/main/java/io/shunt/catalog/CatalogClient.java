@@ -67,7 +67,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     private final BlobTransfers blobs;
     private final TopologyExchange exchange;
     private final TokenLease tokenLease;
-    private final PinRelay relay;
+    private @Nullable PinRelay relay;
     private @Nullable QuorumPinner pinner;
     private @Nullable RelayedPinner relayedPinner;
     private @Nullable RequestForwarder forwarder;
@@ -86,7 +86,6 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         blobs = new BlobTransfers(context.loop());
         exchange = new TopologyExchange(context.loop());
         tokenLease = new TokenLease(context.loop());
-        relay = new PinRelay(context, listener -> requireNonNull(relayedPinner).startRound(listener));
     }
 
     /** While pins are unanswered, {@code listener} gets committed topologies, which no query may use yet. */
@@ -109,8 +108,9 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
             pinner = new QuorumPinner(context, exchange, topology, onNewTopology);
             forwarder = new RequestForwarder(context, pinner, blobs, CatalogMessages.getReplicaIds(topology));
             relayedPinner = new RelayedPinner(context, pinner);
+            relay = new PinRelay(context, relayedPinner);
         }
-        relay.onTopology(topology);
+        requireNonNull(relay).onTopology(topology);
         requireNonNull(relayedPinner).onTopology(topology);
         requireNonNull(forwarder).setReplicaIds(CatalogMessages.getReplicaIds(topology));
     }
@@ -201,7 +201,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         CatalogMessage message = CatalogMessages.unwrap(sender, envelope);
         switch (message.getKindCase()) {
-            case PIN_REQUEST -> relay.onRequest(sender, message.getPinRequest());
+            case PIN_REQUEST -> requireNonNull(relay).onRequest(sender, message.getPinRequest());
             case PIN_REPLY -> onPinReply(sender, message.getPinReply());
             case ANNOUNCEMENT -> onAnnouncement(sender, message.getAnnouncement());
             case FORWARDED_REPLY -> onForwardedReply(sender, message.getForwardedReply());
@@ -253,8 +253,8 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
 
     @Override
     public void onDisconnect(Peer peer) {
-        requireNonNull(pinner).onDisconnect(peer);
-        relay.onDisconnect(peer);
+        requireNonNull(relayedPinner).onDisconnect(peer);
+        requireNonNull(relay).onDisconnect(peer);
         exchange.onDisconnect(peer);
     }
 
@@ -311,7 +311,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
 
     private Cancellable startRound(PinListener listener) {
         long startNanos = context.loop().nanoTime();
-        return relay.startRound(new PinListener() {
+        return requireNonNull(relay).startRound(new PinListener() {
             @Override
             public void onPinned(Pin pin) {
                 tokenLease.renew(pin.topology(), startNanos);

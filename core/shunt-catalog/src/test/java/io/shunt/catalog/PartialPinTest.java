@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinator 64 pins through coordinator 8, and that one through coordinator 0. Coordinator 1 makes the changes. */
+/** Coordinator 48 pins through coordinator 0. Coordinator 1 makes the changes. */
 class PartialPinTest {
     private static final String ROOT_ID = "coordinator-0";
-    private static final String LEAF_ID = "coordinator-64";
+    private static final String LEAF_ID = "coordinator-48";
     private static final String WRITER_ID = "coordinator-1";
     private static final TokenGrant CONTROLLER = TestCluster.createGrant("belt", TokenRole.CONTROLLER);
 
@@ -48,12 +48,12 @@ class PartialPinTest {
         cluster.await(cluster.startCall(WRITER_ID, TestCluster.createUpsert("refused"), CONTROLLER));
         cluster.scheduler.runFor(Duration.ofSeconds(2));
         initialEpoch = cluster.pin(LEAF_ID).topology().getEpoch();
-        transferDelay = cluster.network.hold((_, receiver, envelope) -> receiver.matches("coordinator-(0|8|64)")
-                && envelope.getCatalog().hasTopologyTransfer());
+        transferDelay = cluster.network.hold((_, receiver, envelope) ->
+                receiver.matches("coordinator-(0|48)") && envelope.getCatalog().hasTopologyTransfer());
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ROOT_ID, "coordinator-8", LEAF_ID})
+    @ValueSource(strings = {ROOT_ID, LEAF_ID})
     void screensDoNotWaitForAChangeOfAGroup(String coordinatorId) {
         changeGroup();
 

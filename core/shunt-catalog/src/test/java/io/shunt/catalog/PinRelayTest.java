@@ -23,23 +23,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinator 64 pins through coordinator 8, and that one through coordinator 0. */
+/** Coordinator 48 pins through coordinator 0, one of 24 roots. */
 class PinRelayTest {
-    private static final String LEAF_ID = "coordinator-64";
+    private static final String ROOT_ID = "coordinator-0";
+    private static final String LEAF_ID = "coordinator-48";
 
     private final TestCluster cluster = new TestCluster(5, 0, 70, 1);
 
     @ParameterizedTest
-    @ValueSource(strings = {"coordinator-0", "coordinator-8", LEAF_ID})
+    @ValueSource(strings = {ROOT_ID, LEAF_ID})
     void pinDoesNotShareARoundThatReadTheReplicasBeforeItArrived(String delayedId) {
         cluster.upsert("first");
         pinRepeatedly();
         Cancellable delay = cluster.network.hold((_, receiver, envelope) ->
                 receiver.equals(delayedId) && envelope.getCatalog().hasPinReply());
         cluster.network.partition(
-                List.of(LEAF_ID, "coordinator-8"),
+                List.of(LEAF_ID),
                 cluster.nodeById.keySet().stream()
-                        .filter(id -> !id.matches("coordinator-(0|8|64)"))
+                        .filter(id -> !id.matches("coordinator-(0|48)"))
                         .toList());
         CompletableFuture<Pin> earlierPin = cluster.startPin(LEAF_ID);
         cluster.scheduler.runFor(Duration.ofMillis(10));
@@ -54,7 +55,7 @@ class PinRelayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"coordinator-8", "coordinator-0", "catalog-0", "catalog-1", "catalog-2"})
+    @ValueSource(strings = {ROOT_ID, "catalog-0", "catalog-1", "catalog-2"})
     void pausedNodeCostsOneHedge(String pausedId) {
         pinRepeatedly();
 
@@ -64,16 +65,16 @@ class PinRelayTest {
     }
 
     @Test
-    void firstLevelDoesNotWaitForRootsThatAreAllThrottled() {
-        TestCluster fleet = new TestCluster(5, 0, 50, 1);
+    void doesNotWaitForRootsThatAreAllThrottled() {
+        TestCluster fleet = new TestCluster(5, 0, 66, 1);
         fleet.network.setDelay(Duration.ofNanos(800_000), Duration.ofNanos(1_200_000));
         fleet.network.setCosts(new NetworkCosts(60_000, 40_000, 25_000, 16));
-        int rootCount = 8;
+        int rootCount = 24;
         List<Long> waitNanos = new ArrayList<>();
 
         for (int millis = 0; millis < 3_000; millis++) {
             long startNanos = fleet.scheduler.nanoTime();
-            for (int index = 0; index < 50; index++) {
+            for (int index = 0; index < 66; index++) {
                 String id = "coordinator-" + index;
                 SimulatedEventLoop loop = fleet.getLoop(id);
                 if (index < rootCount && millis >= 500 && (millis + 12 * index) % 100 == 0) {
@@ -92,10 +93,91 @@ class PinRelayTest {
     }
 
     @Test
-    void returnsToItsParentAfterAPause() {
-        cluster.getLoop("coordinator-8").pause();
+    void pacedCallerDoesNotShareARoundThatStartedBeforeIt() {
+        cluster.upsert("first");
+        Cancellable delay = cluster.network.hold((_, receiver, envelope) ->
+                receiver.equals(ROOT_ID) && envelope.getCatalog().hasPinReply());
+        CompletableFuture<Pin> earlierPin = cluster.startPin(ROOT_ID);
+        cluster.scheduler.runFor(Duration.ofMillis(1));
+        CompletableFuture<Pin> laterPin = cluster.startPin(ROOT_ID);
+        cluster.scheduler.runFor(Duration.ofMillis(1));
+        List.of("catalog-0", "catalog-1", "catalog-2")
+                .forEach(id -> cluster.getLoop(id).pause());
+
+        delay.cancel();
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(earlierPin).isDone();
+        assertThat(laterPin).isNotDone();
+    }
+
+    @Test
+    void asksNoOtherCoordinatorInAClusterOfFifty() {
+        TestCluster fleet = new TestCluster(5, 0, 50, 1);
+        fleet.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
+        fleet.scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(fleet.measure(() -> fleet.pin("coordinator-49"))).isLessThan(Duration.ofMillis(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROOT_ID, "catalog-0", "catalog-1", "catalog-2"})
+    void closedConnectionCostsNoHedgeDelay(String killedId) {
         pinRepeatedly();
-        cluster.getLoop("coordinator-8").resume();
+        cluster.getLoop(killedId).pause();
+        CompletableFuture<Pin> pin = cluster.startPin(LEAF_ID);
+        cluster.scheduler.runFor(Duration.ofMillis(1));
+
+        cluster.nodeById.get(killedId).crash();
+
+        assertThat(cluster.measure(() -> cluster.await(pin))).isLessThan(Duration.ofMillis(1));
+    }
+
+    @Test
+    void frequentStallsDoNotLengthenTheHedgeDelay() {
+        SplittableRandom random = cluster.scheduler.splitRandom();
+        List<Duration> waits = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            SimulatedEventLoop loop = cluster.getLoop("catalog-" + random.nextInt(5));
+            loop.pause();
+            waits.add(cluster.measure(() -> cluster.pin(ROOT_ID)));
+            loop.resume();
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+            cluster.pin(ROOT_ID);
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(Collections.max(waits)).isLessThan(Duration.ofMillis(10));
+    }
+
+    @Test
+    void rootsBuildNoQueueAtThreeSlowReplicas() {
+        TestCluster fleet = new TestCluster(5, 0, 50, 1);
+        fleet.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(2));
+        fleet.network.setCosts(new NetworkCosts(120_000, 80_000, 50_000, 16));
+        List.of("catalog-3", "catalog-4").forEach(id -> fleet.nodeById.get(id).powerOff());
+        List<Long> waitNanos = new ArrayList<>();
+
+        for (int millis = 0; millis < 2_000; millis++) {
+            long startNanos = fleet.scheduler.nanoTime();
+            for (int index = millis % 4; index < 50; index += 4) {
+                CompletableFuture<Pin> pin = fleet.startPin("coordinator-" + index);
+                if (millis >= 1_000) {
+                    var _ = pin.thenRun(() -> waitNanos.add(fleet.scheduler.nanoTime() - startNanos));
+                }
+            }
+            fleet.scheduler.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(waitNanos.size()).isGreaterThan(11_000);
+        assertThat(Duration.ofNanos(Collections.max(waitNanos))).isLessThan(Duration.ofMillis(70));
+    }
+
+    @Test
+    void returnsToItsParentAfterAPause() {
+        cluster.getLoop(ROOT_ID).pause();
+        pinRepeatedly();
+        cluster.getLoop(ROOT_ID).resume();
         pinRepeatedly();
         Set<String> askedIds = new HashSet<>();
         cluster.network.observe((sender, receiver, _) -> {
@@ -106,19 +188,19 @@ class PinRelayTest {
 
         pinRepeatedly();
 
-        assertThat(askedIds).containsExactly("coordinator-8");
+        assertThat(askedIds).containsExactly(ROOT_ID);
     }
 
     @Test
     void staysWithALateParentWhoseSubstitutesAreDown() {
         pinRepeatedly();
         cluster.clientById.keySet().stream()
-                .filter(id -> !id.matches("coordinator-(0|8|64)"))
+                .filter(id -> !id.matches("coordinator-(0|48)"))
                 .forEach(id -> cluster.nodeById.get(id).powerOff());
 
         for (int index = 0; index < 5; index++) {
-            cluster.getLoop("coordinator-8").pause();
-            cluster.scheduler.schedule(MILLISECONDS.toNanos(13), cluster.getLoop("coordinator-8")::resume);
+            cluster.getLoop(ROOT_ID).pause();
+            cluster.scheduler.schedule(MILLISECONDS.toNanos(13), cluster.getLoop(ROOT_ID)::resume);
             cluster.pin(LEAF_ID);
 
             assertThat(cluster.measure(() -> cluster.pin(LEAF_ID))).isLessThan(Duration.ofMillis(10));
@@ -153,9 +235,9 @@ class PinRelayTest {
     @Test
     void relayedPinHasTheNewestTopology() {
         cluster.callSuccessfully(
-                CatalogRequest.newBuilder().setRemoveMember("coordinator-8").build());
+                CatalogRequest.newBuilder().setRemoveMember(ROOT_ID).build());
 
-        assertThat(cluster.pin(LEAF_ID).topology().findMember("coordinator-8")).isNull();
+        assertThat(cluster.pin(LEAF_ID).topology().findMember(ROOT_ID)).isNull();
         assertThat(cluster.topologyById.get(LEAF_ID).getEpoch()).isEqualTo(2);
     }
 
@@ -196,7 +278,7 @@ class PinRelayTest {
         }
 
         Collections.sort(waitNanos);
-        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(7_000);
+        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(17_000);
         assertThat(waitNanos).hasSizeGreaterThan(coordinatorCount * durationMillis / 8);
         assertThat(Duration.ofNanos(waitNanos.getLast())).isLessThan(Duration.ofMillis(40));
     }

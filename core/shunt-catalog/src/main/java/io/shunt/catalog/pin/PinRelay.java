@@ -20,15 +20,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 
 /**
- * Answers the pin requests of other coordinators with this one's rounds. A request shares only a round that starts after
- * it arrived: a running round may have read the replicas before a change that the requester must see. See models/relay.pml.
+ * Paces a coordinator's rounds, and shares each among its own callers and the requests of other coordinators. They share only
+ * a round that starts after they arrived: a running round may have read the replicas before a change that they must see. See
+ * models/relay.pml.
  */
 public final class PinRelay {
     /** Bounds the rounds that requests cause, however many coordinators send them. */
-    static final long MIN_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
+    static final long MIN_RELAYED_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
     /** Further requests wait, which bounds the memory during an outage. */
     private static final int MAX_UNANSWERED_ROUND_COUNT = 16;
@@ -37,31 +37,37 @@ public final class PinRelay {
     private static final int MAX_RUNNING_ROUND_COUNT = 256;
 
     private final EventLoop loop;
-    private final Function<PinListener, Cancellable> startUpstreamRound;
+    private final RelayedPinner upstream;
     private final EpochRequirements requirements = new EpochRequirements();
     private final LongAdder requestCounter;
     private Map<Peer, PinRequest> requestByPeer = new LinkedHashMap<>();
     private Deque<PinListener> ownListeners = new ArrayDeque<>();
-    private long nextRoundNanos;
+    private long lastRoundNanos;
     private int runningRoundCount;
     private int unansweredRoundCount;
     private boolean isRoundScheduled;
 
-    public PinRelay(NodeContext context, Function<PinListener, Cancellable> startUpstreamRound) {
-        this.startUpstreamRound = startUpstreamRound;
+    public PinRelay(NodeContext context, RelayedPinner upstream) {
+        this.upstream = upstream;
         loop = context.loop();
+        lastRoundNanos = loop.nanoTime() - HedgeDelay.MAX_RETRY_DELAY_NANOS;
         requestCounter = context.metrics().getCounter("pin_relay_requests_total");
     }
 
-    /** Starts a round of this coordinator's own at once, unless it can share one that is already scheduled. */
+    /** Starts a round at once, unless the last one is too recent or another is scheduled. */
     public Cancellable startRound(PinListener listener) {
-        if (!isRoundScheduled) {
-            nextRoundNanos = loop.nanoTime() + MIN_ROUND_INTERVAL_NANOS;
-            return startUpstreamRound.apply(listener);
+        if (!isRoundScheduled && loop.nanoTime() - lastRoundNanos >= upstream.getIntervalNanos()) {
+            return startUpstreamRound(listener);
         }
         Deque<PinListener> listeners = ownListeners;
         listeners.add(listener);
+        scheduleRound();
         return () -> listeners.remove(listener);
+    }
+
+    private Cancellable startUpstreamRound(PinListener listener) {
+        lastRoundNanos = loop.nanoTime();
+        return upstream.startRound(listener);
     }
 
     /** Takes each topology that this coordinator has pinned. */
@@ -82,11 +88,13 @@ public final class PinRelay {
 
     private void scheduleRound() {
         if (!isRoundScheduled
-                && !requestByPeer.isEmpty()
+                && !(requestByPeer.isEmpty() && ownListeners.isEmpty())
                 && unansweredRoundCount < MAX_UNANSWERED_ROUND_COUNT
                 && runningRoundCount < MAX_RUNNING_ROUND_COUNT) {
             isRoundScheduled = true;
-            loop.schedule(Math.max(0, nextRoundNanos - loop.nanoTime()), this::startSharedRound);
+            long intervalNanos =
+                    Math.max(upstream.getIntervalNanos(), requestByPeer.isEmpty() ? 0 : MIN_RELAYED_INTERVAL_NANOS);
+            loop.schedule(Math.max(0, lastRoundNanos + intervalNanos - loop.nanoTime()), this::startSharedRound);
         }
     }
 
@@ -97,7 +105,7 @@ public final class PinRelay {
         isRoundScheduled = false;
         runningRoundCount++;
         unansweredRoundCount++;
-        startRound(round);
+        startUpstreamRound(round);
     }
 
     private final class SharedRound implements PinListener {

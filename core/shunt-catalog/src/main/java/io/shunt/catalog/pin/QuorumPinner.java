@@ -70,6 +70,7 @@ public final class QuorumPinner {
 
     private static final class Replica {
         final Peer peer;
+        boolean isConnected;
         int addressHash;
         long askedSequence;
         long askedNanos;
@@ -166,6 +167,15 @@ public final class QuorumPinner {
         }
     }
 
+    /** Sends each replica a request that no round waits for. */
+    void openConnections() {
+        replicas.forEach(this::ask);
+    }
+
+    long getTypicalLatencyNanos() {
+        return hedgeDelay.getQuartileNanos();
+    }
+
     public Pin getStablePin() {
         return stable;
     }
@@ -191,6 +201,7 @@ public final class QuorumPinner {
         if (replica == null || hasSeenOtherCatalog) {
             return;
         }
+        replica.isConnected = true;
         raise(position);
         if (reply.getAddressHash() == replica.addressHash) {
             replica.answeredSequence = Math.max(replica.answeredSequence, reply.getSequence());
@@ -268,6 +279,22 @@ public final class QuorumPinner {
             replica.askedSequence = 0;
             replicas.remove(replica);
             replicas.add(replica);
+            // Failed attempts to reconnect would otherwise trigger each other.
+            if (replica.isConnected) {
+                replica.isConnected = false;
+                askSubstitutes(replica);
+            }
+        }
+    }
+
+    /** Asks the other replicas at once for the newest round, if it has not got the answer of {@code lost}. */
+    private void askSubstitutes(Replica lost) {
+        Round round = rounds.peekLast();
+        if (round != null && !round.isSatisfiedBy(lost)) {
+            replicas.stream()
+                    .limit(majority)
+                    .filter(replica -> !replica.equals(lost) && replica.askedSequence < round.roundSequence)
+                    .forEach(this::ask);
         }
     }
 

@@ -24,13 +24,20 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pins through a {@link PinRelay} on the level above in the {@link PinTree}. A late round moves to the next relay, and
- * on the level below the roots it also asks the replicas. Lower levels do that only while all their relays are silent. A root
- * always asks the replicas.
+ * Starts the rounds of a root of the {@link PinTree} at the replicas, and those of any other loop at a {@link PinRelay}. When that
+ * relay is late or its connection closes, the loop moves to the next one. If that may not help, it also asks the replicas.
  */
 public final class RelayedPinner {
-    /** How often a coordinator that has left its parent tries it again, so that the relays' load stays even. */
+    /** How often a loop tries the parent that it has left, so that the relays' load stays even. */
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Slow replicas lengthen a root's interval by at most this factor, because the root itself may be the slow one. */
+    private static final int MAX_INTERVAL_FACTOR = 3;
+
+    /** The gap after a child's direct round, relative to its latency. Slow replicas make all relays late, and must not get slower. */
+    private static final int DIRECT_GAP_FACTOR = 3;
+
+    private static final long MAX_DIRECT_GAP_NANOS = MILLISECONDS.toNanos(50);
 
     private final NodeContext context;
     private final EventLoop loop;
@@ -40,18 +47,30 @@ public final class RelayedPinner {
     private final Deque<Round> rounds = new ArrayDeque<>();
     private List<Peer> relays = List.of();
     private List<String> placedCoordinatorIds = List.of();
-    private int level;
+    private long intervalNanos;
     private int relayIndex;
     private long sequence;
 
-    /** The hedges since the last reply of any relay. */
-    private int silentRelayCount;
-
+    private State state = State.RELAYED;
     private long hedgedNanos;
     private long probedNanos;
     private long probeSequence;
     private Cancellable hedgeTimer = () -> {};
-    private boolean hasDirectRound;
+
+    /** Present until the end of the gap after it. */
+    private @Nullable DirectRound directRound;
+
+    /** Whether the last direct round ended before any relay had answered it. */
+    private boolean wasDirectRoundFirst;
+
+    /** Any answer of a relay restores {@link #RELAYED}. */
+    private enum State {
+        RELAYED,
+        /** One relay was late. A replica's pause does that to all children at once, so they do not ask the replicas yet. */
+        HEDGED,
+        /** A second relay was late, the replicas were faster the last time, or a connection has closed. */
+        DIRECT
+    }
 
     private static final class Round {
         final long sequence;
@@ -76,9 +95,6 @@ public final class RelayedPinner {
     }
 
     public void onTopology(Topology topology) {
-        PinTree.Placement placement = PinTree.placeCoordinator(topology, context.nodeId(), loop.random());
-        level = placement.level();
-        hedgeDelay.setPacingNanos(level * PinRelay.MIN_ROUND_INTERVAL_NANOS);
         // A new choice would return to a silent parent, and open further connections, after every change of the
         // topology.
         List<String> coordinatorIds = topology.getMembers(NodeRole.COORDINATOR).stream()
@@ -88,24 +104,36 @@ public final class RelayedPinner {
             return;
         }
         placedCoordinatorIds = coordinatorIds;
+        PinTree.Placement placement = PinTree.placeCoordinator(coordinatorIds, context.nodeId(), loop.random());
+        intervalNanos = placement.intervalNanos();
+        hedgeDelay.setPacingNanos(placement.relayWaitNanos());
         relays = placement.relayIds().stream().map(context.network()::getPeer).toList();
         relayIndex = 0;
-        // Opens the connections before a hedge needs them.
-        relays.forEach(this::sendRequest);
+        if (!relays.isEmpty()) {
+            // Opens the connections before a hedge needs them.
+            relays.forEach(this::sendRequest);
+            quorumPinner.openConnections();
+        }
     }
 
-    public Cancellable startRound(PinListener listener) {
+    /** Returns the shortest time between rounds. That of a root grows once its rounds overlap, which drains the replicas' queues. */
+    long getIntervalNanos() {
+        return relays.isEmpty()
+                ? Math.clamp(quorumPinner.getTypicalLatencyNanos(), intervalNanos, MAX_INTERVAL_FACTOR * intervalNanos)
+                : intervalNanos;
+    }
+
+    Cancellable startRound(PinListener listener) {
         if (relays.isEmpty()) {
             return quorumPinner.startRound(listener);
         }
         Round round = new Round(++sequence, loop.nanoTime(), listener);
         rounds.add(round);
         sendRequest(relays.get(relayIndex));
-        if (relayIndex > 0 && round.startNanos - probedNanos >= PROBE_INTERVAL_NANOS) {
-            probedNanos = round.startNanos;
-            probeSequence = sequence;
-            sendRequest(relays.getFirst());
+        if (round.startNanos - probedNanos >= PROBE_INTERVAL_NANOS) {
+            probeRelays();
         }
+        startDirectRound();
         superviseRounds();
         return () -> {
             if (rounds.remove(round)) {
@@ -114,24 +142,55 @@ public final class RelayedPinner {
         };
     }
 
+    private void probeRelays() {
+        probedNanos = loop.nanoTime();
+        probeSequence = sequence;
+        for (int index = 0; index < relays.size(); index++) {
+            if (index != relayIndex && (index == 0 || state != State.RELAYED)) {
+                sendRequest(relays.get(index));
+            }
+        }
+    }
+
     public void onReply(Peer sender, PinReply reply) {
-        int senderIndex = relays.indexOf(sender);
-        if (senderIndex < 0) {
+        if (!relays.contains(sender)) {
             quorumPinner.onReply(sender, reply);
         } else if (quorumPinner.adoptPinned(reply.getPosition())) {
-            silentRelayCount = 0;
-            boolean isFirstAnswer = !rounds.isEmpty() && rounds.getFirst().sequence <= reply.getSequence();
-            if (isFirstAnswer) {
-                hedgeDelay.recordLatency(loop.nanoTime() - rounds.getFirst().startNanos);
-                // A relay that was only late is better than its substitute, which may be down.
-                relayIndex = senderIndex;
-            }
-            if (senderIndex == 0
-                    && reply.getSequence() == probeSequence
-                    && loop.nanoTime() - probedNanos < hedgeDelay.getDelayNanos()) {
-                relayIndex = 0;
+            recordAnswer(sender, reply);
+            if (directRound != null && !directRound.isAnswered && directRound.lastSequence <= reply.getSequence()) {
+                directRound.cancel();
             }
             finishRounds(reply.getSequence(), quorumPinner.getStablePin());
+        }
+    }
+
+    private void recordAnswer(Peer relay, PinReply reply) {
+        int senderIndex = relays.indexOf(relay);
+        Round round = findUnansweredRound();
+        if (round != null && round.sequence <= reply.getSequence()) {
+            // A substitute was asked later than the round started.
+            long askedNanos = senderIndex == relayIndex ? Math.max(round.startNanos, hedgedNanos) : round.startNanos;
+            hedgeDelay.recordLatency(loop.nanoTime() - askedNanos);
+        }
+        boolean isParentBack = senderIndex == 0
+                && reply.getSequence() == probeSequence
+                && loop.nanoTime() - probedNanos < hedgeDelay.getDelayNanos();
+        boolean isFailingOver = state != State.RELAYED;
+        // A relay that was only late is better than its substitute, which may be down.
+        if ((isFailingOver || isParentBack) && senderIndex != relayIndex) {
+            relayIndex = senderIndex;
+            if (isFailingOver && reply.getSequence() < sequence) {
+                sendRequest(relay);
+            }
+        }
+        state = State.RELAYED;
+    }
+
+    public void onDisconnect(Peer peer) {
+        quorumPinner.onDisconnect(peer);
+        // Failed attempts to reconnect would otherwise trigger each other.
+        if (state != State.DIRECT && relays.indexOf(peer) == relayIndex) {
+            leaveRelay(State.DIRECT);
         }
     }
 
@@ -146,7 +205,7 @@ public final class RelayedPinner {
                 EpochRequirements.findPartialScope(EpochRequirements.readRequiredEpochs(reply), topology.getEpoch());
         // The relay's rule version is on a majority, and the position has no topology.
         if (scope != null && topology.getEpoch() > 0 && quorumPinner.adoptPinned(reply.getPosition())) {
-            silentRelayCount = 0;
+            recordAnswer(sender, reply);
             servePartialPins(
                     reply.getSequence(),
                     quorumPinner.getStablePin(),
@@ -175,51 +234,91 @@ public final class RelayedPinner {
         superviseRounds();
     }
 
+    private @Nullable Round findUnansweredRound() {
+        for (Round round : rounds) {
+            if (round.servedScope == null) {
+                return round;
+            }
+        }
+        return null;
+    }
+
     private void superviseRounds() {
         hedgeTimer.cancel();
         if (rounds.isEmpty()) {
             return;
         }
-        boolean needsDirectRound = silentRelayCount >= relays.size();
-        if (needsDirectRound) {
-            startDirectRound();
-        }
         // A relay that has given a partial pin is working, and the others wait for the same topology.
         long dueNanos = Math.max(rounds.getFirst().startNanos, hedgedNanos) + HedgeDelay.MAX_RETRY_DELAY_NANOS;
-        for (Round round : rounds) {
-            if (round.servedScope == null && !needsDirectRound) {
-                dueNanos = Math.min(dueNanos, Math.max(round.startNanos, hedgedNanos) + hedgeDelay.getDelayNanos());
-                break;
-            }
+        Round round = findUnansweredRound();
+        if (round != null) {
+            dueNanos = Math.min(dueNanos, Math.max(round.startNanos, hedgedNanos) + hedgeDelay.getDelayNanos());
         }
         hedgeTimer = loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), this::hedgeRounds);
     }
 
-    /** Runs one at a time, because during an outage of the catalog every coordinator gets here. */
+    private void hedgeRounds() {
+        hedgeCounter.increment();
+        boolean isFirstHedge = state == State.RELAYED && rounds.getFirst().startNanos > hedgedNanos;
+        leaveRelay(isFirstHedge && !wasDirectRoundFirst && !relays.isEmpty() ? State.HEDGED : State.DIRECT);
+    }
+
+    private void leaveRelay(State newState) {
+        hedgedNanos = loop.nanoTime();
+        state = newState;
+        if (!relays.isEmpty()) {
+            relayIndex = (relayIndex + 1) % relays.size();
+            sendRequest(relays.get(relayIndex));
+        }
+        startDirectRound();
+        superviseRounds();
+    }
+
     private void startDirectRound() {
-        if (!hasDirectRound) {
-            long lastSequence = sequence;
-            hasDirectRound = true;
-            quorumPinner.startRound(pin -> {
-                hasDirectRound = false;
-                finishRounds(lastSequence, pin);
-            });
+        if (state == State.DIRECT && directRound == null && !rounds.isEmpty()) {
+            directRound = new DirectRound();
+            directRound.request = quorumPinner.startRound(directRound);
         }
     }
 
-    private void hedgeRounds() {
-        hedgedNanos = loop.nanoTime();
-        if (!relays.isEmpty()) {
-            hedgeCounter.increment();
-            silentRelayCount++;
-            relayIndex = (relayIndex + 1) % relays.size();
-            sendRequest(relays.get(relayIndex));
-            // A burst makes all roots late together. This level's size bounds the load on the replicas.
-            if (level == 1) {
-                startDirectRound();
+    private final class DirectRound implements PinListener {
+        private final long lastSequence = sequence;
+        private final long startNanos = loop.nanoTime();
+        private Cancellable request = () -> {};
+        private boolean isAnswered;
+
+        @Override
+        public void onPinned(Pin pin) {
+            wasDirectRoundFirst = true;
+            startGap();
+            finishRounds(lastSequence, pin);
+        }
+
+        @Override
+        public void onPartialPin(Pin pin, PinScope scope) {
+            startGap();
+            servePartialPins(lastSequence, pin, scope);
+        }
+
+        /** After an outage, its retries would reach the replicas together with those of every other child. */
+        private void cancel() {
+            request.cancel();
+            wasDirectRoundFirst = false;
+            startGap();
+        }
+
+        private void startGap() {
+            if (!isAnswered) {
+                isAnswered = true;
+                long gapNanos = Math.min(DIRECT_GAP_FACTOR * (loop.nanoTime() - startNanos), MAX_DIRECT_GAP_NANOS);
+                loop.schedule(gapNanos, () -> {
+                    directRound = null;
+                    if (findUnansweredRound() != null) {
+                        startDirectRound();
+                    }
+                });
             }
         }
-        superviseRounds();
     }
 
     /** The newest sequence number lets the reply serve every round so far. */
