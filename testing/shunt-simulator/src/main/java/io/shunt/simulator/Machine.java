@@ -29,6 +29,7 @@ import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
+import io.shunt.testkit.SimulatedHost;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
@@ -84,6 +85,7 @@ final class Machine {
             ClusterFile clusterFile,
             IndexCache indexCache,
             CostProfile costs,
+            List<SimulatedHost> hosts,
             boolean checksInvariants) {}
 
     Machine(Node node, Environment environment) {
@@ -163,6 +165,8 @@ final class Machine {
     private Loop createLoop(int loopIndex) {
         SimulatedNode endpoint = environment.network().addNode(LoopIds.formatLoopId(node.id(), loopIndex));
         endpoint.getLoop().setWakeUpCostNanos(environment.costs().getWarmWakeUpNanos(), getWakeUpNanos());
+        List<SimulatedHost> hosts = environment.hosts();
+        endpoint.getLoop().setHost(hosts.isEmpty() ? null : hosts.get(node.index() % hosts.size()));
         var resources = new Resources(endpoint);
         NodeAssembly assembly;
         try {

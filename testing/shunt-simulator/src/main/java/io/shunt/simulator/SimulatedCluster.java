@@ -17,6 +17,7 @@ import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.rules.RuleIndex;
+import io.shunt.testkit.SimulatedHost;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
 import io.shunt.testkit.VirtualScheduler;
@@ -89,6 +90,9 @@ final class SimulatedCluster implements FaultTarget {
                 new ClusterFile(Path.of("cluster.yaml"), config),
                 indexCache,
                 scenario.costs(),
+                scenario.hosts().stream()
+                        .map(spec -> new SimulatedHost(scheduler, spec))
+                        .toList(),
                 scenario.checksInvariants());
         shape.getNodes().forEach(node -> machineById.put(node.id(), new Machine(node, environment)));
     }

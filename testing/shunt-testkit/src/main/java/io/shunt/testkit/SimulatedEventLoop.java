@@ -2,6 +2,7 @@ package io.shunt.testkit;
 
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.Processor.MachineTime;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final Runnable scheduledIteration = this::runScheduledIteration;
 
     private Runnable afterEachEvent = () -> {};
+    private @Nullable SimulatedHost host;
     private long loopCpuNanos;
     private long wakeUpCostNanos;
     private long warmWakeUpCostNanos;
@@ -131,14 +133,28 @@ public final class SimulatedEventLoop implements EventLoop {
         consumedCpuNanos += cpuNanos;
         loopCpuNanos += cpuNanos;
         long startNanos = nanoTime();
-        busyUntilNanos = quota.consume(startNanos, (long) (cpuNanos * slowdown));
+        busyUntilNanos = runThread(this, startNanos, (long) (cpuNanos * slowdown));
         busyNanos += busyUntilNanos - startNanos;
     }
 
     /** Charges the process for CPU time that does not occupy the loop, and returns the elapsed time of that thread. */
     public long recordOtherThreadCpu(long cpuNanos) {
         consumedCpuNanos += cpuNanos;
-        return quota.consume(nanoTime(), cpuNanos) - nanoTime();
+        return runThread(quota, nanoTime(), cpuNanos) - nanoTime();
+    }
+
+    /** Returns when both the quota and the host have supplied {@code cpuNanos}. {@code thread} is only an identity. */
+    private long runThread(Object thread, long startNanos, long cpuNanos) {
+        return Math.max(quota.consume(startNanos, cpuNanos), host == null ? 0 : host.runThread(thread, cpuNanos));
+    }
+
+    /** Makes the process share the cores of {@code newHost}. With null, each of its threads has a core. */
+    public void setHost(@Nullable SimulatedHost newHost) {
+        host = newHost;
+    }
+
+    MachineTime getMachineTime() {
+        return host == null ? MachineTime.UNKNOWN : host.getMachineTime();
     }
 
     /** Returns the most CPU time to charge at once under the current CPU limit. */

@@ -26,6 +26,11 @@ public abstract class SimulatedProcessor implements Processor {
     }
 
     @Override
+    public MachineTime readMachineTime() {
+        return loop.getMachineTime();
+    }
+
+    @Override
     public IsolatedThread runIsolated(Steps steps, Runnable onFinished) {
         var thread = new SimulatedThread(steps, onFinished);
         scheduler.scheduleAt(loop.nanoTime() + chargeHandOff(), thread);

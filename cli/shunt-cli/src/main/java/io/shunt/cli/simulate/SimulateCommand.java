@@ -6,6 +6,7 @@ import io.shunt.node.config.ClusterConfig;
 import io.shunt.simulator.CostProfile;
 import io.shunt.simulator.Scenario;
 import io.shunt.simulator.Simulation;
+import io.shunt.testkit.SimulatedHost;
 import io.shunt.workload.Workload;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.report.Json;
@@ -73,6 +74,17 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "The engine's CPU costs: calibrated (default) as on real processes, high, or fleet.")
     private CostProfile costs = CostProfile.CALIBRATED;
 
+    @Option(
+            names = "--hosts",
+            paramLabel = "SHARE",
+            split = ",",
+            description =
+                    "Deals the nodes to virtual machines, of which a hypervisor takes these shares, such as 0.1,0.3.")
+    private List<Double> stolenShares = List.of();
+
+    @Option(names = "--host-cores", paramLabel = "N", description = "The cores of each of those machines. Default: 8.")
+    private int hostCoreCount = 8;
+
     @Option(names = "--check-invariants", description = "Checks the invariants after every event, which is slow.")
     private boolean checksInvariants;
 
@@ -105,13 +117,16 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private List<Scenario> createScenarios() throws IOException {
+        List<SimulatedHost.Spec> hosts = stolenShares.stream()
+                .map(share -> new SimulatedHost.Spec(hostCoreCount, share))
+                .toList();
         List<Scenario> scenarios = new ArrayList<>();
         for (Path file : workloadFiles) {
             List<Workload> workloads = parseForEachSeed(file);
             for (String policy : policies) {
                 for (Map<String, String> values : expandTuning()) {
-                    workloads.forEach(workload -> scenarios.add(
-                            new Scenario(workload, policy, values, reuse.getCacheMib(), costs, checksInvariants)));
+                    workloads.forEach(workload -> scenarios.add(new Scenario(
+                            workload, policy, values, reuse.getCacheMib(), costs, checksInvariants, hosts)));
                 }
             }
         }

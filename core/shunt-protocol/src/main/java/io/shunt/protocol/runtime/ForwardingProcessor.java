@@ -9,6 +9,11 @@ public abstract class ForwardingProcessor implements Processor {
     }
 
     @Override
+    public MachineTime readMachineTime() {
+        return delegate.readMachineTime();
+    }
+
+    @Override
     public int getParallelism() {
         return delegate.getParallelism();
     }

@@ -21,6 +21,15 @@ public interface Processor extends ThreadOperations {
         }
     }
 
+    /** The time so far of the cores on which this process may run. {@code busyNanos} includes other processes, and what a hypervisor has taken. */
+    record MachineTime(int coreCount, long busyNanos, long totalNanos) {
+        public static final MachineTime UNKNOWN = new MachineTime(1, 0, 0);
+    }
+
+    default MachineTime readMachineTime() {
+        return MachineTime.UNKNOWN;
+    }
+
     /** Returns how many slices can run at once. */
     int getParallelism();
 
