@@ -192,7 +192,7 @@ class ReplanTest {
     void movesScoringToAnotherMachineClassWhenIntakeNodesPause() {
         List<EncodedScan> scans = createScans(60);
         TestCluster.JOIN_IDS.forEach(id -> cluster.workers.get(id).cores = 0.5);
-        cluster.await(cluster.screen(createScans(1_000), 5_000));
+        cluster.await(cluster.screen(createScans(3_000), 5_000));
         long requestId = cluster.screen(scans, 400);
         cluster.runUntilTask(JOINS.negate());
         TestCluster.INTAKE_IDS.forEach(

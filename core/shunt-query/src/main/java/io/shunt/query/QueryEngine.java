@@ -257,6 +257,9 @@ public final class QueryEngine implements Component {
                     isPartitionedFromCatalog(),
                     request.arrivalNanos());
             overload.admitRequest(request.message(), request.getTimeoutNanos(), request.arrivalNanos());
+            if (request.message().hasSweep() && !request.message().hasPart()) {
+                assignments.getSweepThrottle().admitSweep(request.message(), request.getTimeoutNanos());
+            }
         } catch (ShuntException e) {
             queries.reportRefusal(request);
             throw e;
@@ -318,8 +321,7 @@ public final class QueryEngine implements Component {
         dispatchScheduled = false;
         long nowNanos = loop.nanoTime();
         if (tickDueNanos < 0) {
-            model.updateDrainFallback(nowNanos);
-            model.refresh();
+            model.refresh(nowNanos);
             batcher.refresh(nowNanos);
         }
         batcher.flushIfDue(nowNanos);
@@ -363,8 +365,7 @@ public final class QueryEngine implements Component {
         if (nowNanos - reviewedAtNanos >= config.maxBatchNanos / 2) {
             // Workers report at the pace of their batches.
             reviewedAtNanos = nowNanos;
-            model.updateDrainFallback(nowNanos);
-            model.refresh();
+            model.refresh(nowNanos);
             batcher.refresh(nowNanos);
             reviewBacklogs(nowNanos);
         }
@@ -424,8 +425,15 @@ public final class QueryEngine implements Component {
     }
 
     private LoadReport.Builder measureLoad() {
+        double delayShare = queries.getScreenDelays().takeDelayShare();
+        // With idle time here and on the workers, the delay has a cause that refusals do not remove.
+        boolean isBusy = Math.max(
+                        loadMeter.getBusyShare(loop.nanoTime()),
+                        model.getJoinPool().getUtilization())
+                > CoordinatorRouting.BUSY_LOAD;
         return LoadReport.newBuilder()
                 .setLoad((float) loadMeter.getOwnLoad(loop.nanoTime()))
+                .setScreenDelayShare(isBusy ? (float) delayShare : 0)
                 .setIsUnavailable(
                         getStatus().getDraining() || getStatus().getLoad() > CoordinatorRouting.STALLING_LOAD);
     }

@@ -39,6 +39,11 @@ public final class ThreadProcessor extends RealThreadOperations implements Proce
     }
 
     @Override
+    public MachineTime readMachineTime() {
+        return ProcStat.readMachineTime();
+    }
+
+    @Override
     public void run(Runnable slice, long estimatedCpuNanos, Runnable onFinished) {
         // Beside other slices, even a cheap one must leave the event loop, or that one thread would limit the worker.
         boolean isAlone = outstandingSliceCount++ == 0;

@@ -55,6 +55,7 @@ public final class Worker implements Component {
     private final @Nullable FilteredScanSource scanSource;
     private final @Nullable RuleVersions ruleVersions;
     private final LoadEstimator estimator;
+    private final MachineMonitor machine;
     private final ScorerExecutor scorerExecutor;
     private final ScoreRequestServer scoreRequestServer;
     private final JoinExecutor joinExecutor;
@@ -77,6 +78,7 @@ public final class Worker implements Component {
         this.scanSource = scanSource;
         this.ruleVersions = ruleVersions;
         estimator = new LoadEstimator(loop, settings.cpuCores(), processor.getParallelism());
+        machine = new MachineMonitor(processor);
         scorerExecutor =
                 new ScorerExecutor(context, settings.scorers(), settings.cpuCores(), estimator::recordScoreBatch);
         scoreRequestServer = new ScoreRequestServer(context, scorerExecutor);
@@ -102,6 +104,7 @@ public final class Worker implements Component {
     public WorkerLoad describeLoad() {
         WorkerLoad.Builder load = estimator
                 .describeLoad(loop.nanoTime())
+                .setContention((float) machine.getContention(loop.nanoTime()))
                 .setDraining(draining)
                 .setJoinBacklogNanos(joinExecutor.predictBacklogNanos())
                 .addAllScorers(scorerExecutor.describeStatistics(loop.nanoTime()))

@@ -99,6 +99,12 @@ public final class LoadMeter {
         return ownLoad;
     }
 
+    /** Returns the share of the time in which the event loop has had work. It includes waits for a core, but no idle stall. */
+    public double getBusyShare(long nowNanos) {
+        sampleLoad(nowNanos);
+        return busyShare;
+    }
+
     private void sampleLoad(long nowNanos) {
         double elapsedNanos = (double) (nowNanos - sampledAtNanos);
         if (elapsedNanos >= MILLISECONDS.toNanos(1)) {

@@ -8,6 +8,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Request;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Refuses the share of new queries that keeps a full event loop's delay short, sweeps first. Every step of a query, and
@@ -97,14 +98,18 @@ public final class OverloadController {
         if (!isShedding(nowNanos) || (timeoutNanos > computeMaxShedTimeoutNanos(request.hasSweep()) && !isJobStep)) {
             return;
         }
-        // One refused part ends its sweep, so all coordinators refuse the same sweeps.
-        long queryId = request.getSweep().getQueryId();
-        double rank = queryId == 0 ? loop.random().nextDouble() : new SplittableRandom(queryId).nextDouble();
+        double rank = drawRank(request, loop.random());
         if (isJobStep || rank < (request.hasSweep() ? level : level - SCREEN_LEVEL)) {
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
                     "cause=coordinator: its event loop is full, with delay_ms=" + Math.round(delayNanos / 1e6));
         }
+    }
+
+    /** Returns a number from 0 to 1. One refused part ends its sweep, so all coordinators draw the same for a sweep. */
+    static double drawRank(Request request, RandomGenerator random) {
+        long queryId = request.getSweep().getQueryId();
+        return (queryId == 0 ? random : new SplittableRandom(queryId)).nextDouble();
     }
 
     /** The delay may come from queries that are exempt, so a query that it hardly endangers is not refused either. */

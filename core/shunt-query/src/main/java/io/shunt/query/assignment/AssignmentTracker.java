@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.LoadPoll;
 import io.shunt.protocol.wire.LoadReport;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.query.admission.SweepThrottle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class AssignmentTracker {
     private final NodeContext context;
     private final EventLoop loop;
     private final Supplier<LoadReport.Builder> measureLoad;
+    private final SweepThrottle throttle;
     private final GroupBalancer balancer = new GroupBalancer();
     private final LongAdder changeCount;
     private final Map<Integer, Integer> requestCountByGroupId = new HashMap<>();
@@ -61,6 +63,7 @@ public final class AssignmentTracker {
         this.context = context;
         this.measureLoad = measureLoad;
         loop = context.loop();
+        throttle = new SweepThrottle(loop, context.metrics());
         changeCount = context.metrics().getCounter("assignment_changes_total");
     }
 
@@ -70,6 +73,17 @@ public final class AssignmentTracker {
 
     public Assignment getAssignment() {
         return assignment;
+    }
+
+    /** Returns the throttle that follows the screens of all loops. */
+    public SweepThrottle getSweepThrottle() {
+        // A lone loop is never polled.
+        if (rankByLoopId.size() == 1 && loop.nanoTime() - polledAtNanos >= MIN_POLL_INTERVAL_NANOS) {
+            recordPoll(LoadPoll.newBuilder()
+                    .setScreenDelayShare(measureLoad.get().getScreenDelayShare())
+                    .build());
+        }
+        return throttle;
     }
 
     /** Returns whether the balancer has lately found this loop far slower than its peers. */
@@ -106,6 +120,7 @@ public final class AssignmentTracker {
         assignment.getLoops().reversed().forEach(member -> newRankByLoopId.put(member.getId(), newRankByLoopId.size()));
         if (!newRankByLoopId.equals(rankByLoopId)) {
             rankByLoopId = newRankByLoopId;
+            throttle.setLoopCount(rankByLoopId.size());
             awaitPoll();
         }
         return true;
@@ -143,6 +158,7 @@ public final class AssignmentTracker {
 
     private void recordPoll(LoadPoll poll) {
         adoptMoves(poll.getMoves());
+        throttle.recordDelayShare(poll.getScreenDelayShare());
         lastPoll = poll;
         polledAtNanos = loop.nanoTime();
     }
@@ -193,6 +209,7 @@ public final class AssignmentTracker {
                     .setMoves(assignment.getMoves())
                     .setIsOutlier(balancer.isOutlier(member.getId(), nowNanos))
                     .setPeerLoad((float) balancer.getMedianLoad())
+                    .setScreenDelayShare((float) balancer.getScreenDelayShare())
                     .build();
             if (member.getId().equals(context.nodeId())) {
                 recordPoll(poll);

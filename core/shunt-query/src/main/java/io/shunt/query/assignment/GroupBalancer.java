@@ -37,12 +37,20 @@ final class GroupBalancer {
     /** At most this share of the machines are outliers, so that an overload cannot make a load balancer remove them all. */
     private static final double MAX_OUTLIER_SHARE = 1.0 / 3;
 
+    /** The delay of this share of the machines, and of at least one, is a local fault such as a slow rack. */
+    private static final double MAX_SLOW_MACHINE_SHARE = 1.0 / 4;
+
     private final Map<String, LoopLoad> loadByLoopId = new LinkedHashMap<>();
     private final Map<Integer, Long> settledAtNanosByGroupId = new HashMap<>();
     private double medianLoad;
+    private double screenDelayShare;
 
     double getMedianLoad() {
         return medianLoad;
+    }
+
+    double getScreenDelayShare() {
+        return screenDelayShare;
     }
 
     void recordReport(Member loop, LoadReport report, long nowNanos) {
@@ -66,20 +74,33 @@ final class GroupBalancer {
         }
         double[] loads = loops.stream().mapToDouble(LoopLoad::getLoad).sorted().toArray();
         medianLoad = loads.length == 0 ? 0 : loads[(loads.length - 1) / 2];
+        Collection<List<LoopLoad>> machines = loops.stream()
+                .collect(groupingBy(loop -> LoopIds.getNodeId(loop.member.getId()), LinkedHashMap::new, toList()))
+                .values();
+        screenDelayShare = computeScreenDelayShare(machines);
         if (loops.size() < 2) {
             return assignment.getMoves().getMovesList();
         }
-        markOutliers(loops, nowNanos);
+        markOutliers(machines, nowNanos);
         List<GroupMove> moves = new Round(assignment, loops, nowNanos).planMoves();
         loops.forEach(LoopLoad::finishRound);
         return moves;
     }
 
+    private static double computeScreenDelayShare(Collection<List<LoopLoad>> machines) {
+        double[] shares = machines.stream()
+                .mapToDouble(machine -> machine.stream()
+                        .mapToDouble(LoopLoad::getScreenDelayShare)
+                        .max()
+                        .orElseThrow())
+                .sorted()
+                .toArray();
+        int slowCount = Math.max(1, (int) (MAX_SLOW_MACHINE_SHARE * shares.length));
+        return shares.length == 0 ? 0 : shares[Math.max(0, shares.length - 1 - slowCount)];
+    }
+
     /** A machine is an outlier if all its loops are full while most loops are calm. */
-    private void markOutliers(List<LoopLoad> loops, long nowNanos) {
-        Collection<List<LoopLoad>> machines = loops.stream()
-                .collect(groupingBy(loop -> LoopIds.getNodeId(loop.member.getId()), LinkedHashMap::new, toList()))
-                .values();
+    private void markOutliers(Collection<List<LoopLoad>> machines, long nowNanos) {
         long outlierCount = machines.stream()
                 .filter(machine -> machine.getFirst().quarantine.isRunning(nowNanos))
                 .count();

@@ -83,6 +83,10 @@ final class LoopLoad {
         return report.getLoad();
     }
 
+    double getScreenDelayShare() {
+        return report.getScreenDelayShare();
+    }
+
     /** Returns the lower of the last two loads, since one can be the backlog of a pause. */
     double getLastingLoad() {
         return Math.min(previousLoad, report.getLoad()) + addedLoad;

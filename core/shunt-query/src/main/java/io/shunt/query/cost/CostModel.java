@@ -27,6 +27,12 @@ public final class CostModel implements ScorerCosts {
     /** A sweep hardly notices batches that take this share of its timeout. */
     private static final double MIN_BATCH_TIMEOUT_SHARE = 1.0 / 64;
 
+    /** From this contention on, a machine has no CPU time to spare, however idle a worker on it is. */
+    private static final double FULL_CONTENTION = 0.6;
+
+    /** On full machines, the rows of a batch of screens may take this multiple of the CPU time of its exchange. */
+    private static final double CONTENDED_BATCH_EXCHANGE_RATIO = 10;
+
     private final SchedulerConfig config;
     /** By scorer index. */
     private final List<ScorerModel> scorers = new ArrayList<>();
@@ -70,15 +76,32 @@ public final class CostModel implements ScorerCosts {
      */
     public long getMaxBatchNanos(NodePool pool, Lane lane, long timeoutNanos) {
         long maxNanos = config.getMaxBatchNanos(timeoutNanos);
-        if (lane == Lane.SCREEN || !pool.equals(joinPool)) {
+        if (lane == Lane.SCREEN) {
+            return Math.max(
+                    maxNanos, Math.min(2 * config.getStepNanos(timeoutNanos), predictContendedBatchNanos(pool)));
+        }
+        if (!pool.equals(joinPool)) {
             return maxNanos;
         }
         double windowNanos = config.windowBatchCount * workerShare * config.maxBatchNanos;
         return Math.min(maxNanos, (long) Math.max(windowNanos, MIN_BATCH_TIMEOUT_SHARE * timeoutNanos));
     }
 
-    /** Makes drained workers usable while no other can join or score. It takes full effect with {@link #refresh}. */
-    public void updateDrainFallback(long nowNanos) {
+    /**
+     * Returns the running time of a batch that is worth its exchange on {@code pool}'s machines. Their workers are slow because
+     * they wait for cores, and fewer rows in each batch would make those cores scarcer still.
+     */
+    private long predictContendedBatchNanos(NodePool pool) {
+        if (pool.getContention() == 0) {
+            return 0;
+        }
+        var rowWork = new Work(predictNeededScoreNanos(), pool.equals(joinPool) ? joinCosts.getMeanCpuNanos() : 0);
+        double cpuNanos = pool.getContention() * CONTENDED_BATCH_EXCHANGE_RATIO * config.exchangeCpuNanos;
+        return (long) pool.predictRunNanos(rowWork.multiply(cpuNanos / Math.max(1, rowWork.getTotalNanos())));
+    }
+
+    /** Makes drained workers usable while no other can join or score. */
+    private void updateDrainFallback(long nowNanos) {
         boolean lacksScorer = !hasUndrainedScorer(nowNanos);
         intakePool.setDrainIgnored(lacksScorer);
         joinPool.setDrainIgnored(lacksScorer || !joinPool.hasUndrainedNode(_ -> true));
@@ -87,6 +110,14 @@ public final class CostModel implements ScorerCosts {
     public boolean hasUndrainedScorer(long nowNanos) {
         Predicate<NodeModel> canScore = node -> !node.hasScorerFault(nowNanos);
         return intakePool.hasUndrainedNode(canScore) || joinPool.hasUndrainedNode(canScore);
+    }
+
+    /** Like {@link #refresh()}, and also updates what depends on the age of the workers' reports. */
+    public void refresh(long nowNanos) {
+        updateDrainFallback(nowNanos);
+        refresh();
+        intakePool.refreshContention(nowNanos - 2 * config.memoryNanos);
+        joinPool.refreshContention(nowNanos - 2 * config.memoryNanos);
     }
 
     public void refresh() {
@@ -264,6 +295,16 @@ public final class CostModel implements ScorerCosts {
                         > computePrice(intakePool.getUtilization()) * config.exchangeCpuNanos;
     }
 
+    /**
+     * Returns whether the intake nodes' machines have no CPU time to spare for scorers that the join workers can run too. If
+     * they share those machines, scoring on intake nodes would only add an exchange for each batch.
+     */
+    public boolean avoidsIntakeNodes(long scorerDigest, ScorerSet batchScorers, long nowNanos) {
+        return intakePool.getContention() >= FULL_CONTENTION
+                && getScoreWaitNanos(batchScorers) == 0
+                && joinPool.hasWorkingScorers(scorerDigest, batchScorers, nowNanos);
+    }
+
     /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */
     public boolean isVersionDropped(long ruleVersion) {
         int usableCount = 0;
@@ -309,6 +350,17 @@ public final class CostModel implements ScorerCosts {
 
     private double predictExchangeNanos(NodePool pool) {
         return pool.predictRunNanos(new Work(0, (double) config.exchangeCpuNanos));
+    }
+
+    /**
+     * Returns the price by which a plan chooses between pools. A batch waits only if each worker of its sample is busy, or
+     * each core of the chosen worker's machine.
+     */
+    double computePlacementPrice(NodePool pool, double utilization) {
+        return computePrice(Math.max(
+                StrictMath.pow(
+                        utilization, Math.min(config.sampleSize, pool.getNodes().size())),
+                config.maxPricedUtilization * pool.getContention() / FULL_CONTENTION));
     }
 
     /** Returns the delay that one unit of a worker's time adds for all queries together, as in an M/M/1 queue. */

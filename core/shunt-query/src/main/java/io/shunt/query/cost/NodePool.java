@@ -26,6 +26,7 @@ public final class NodePool {
     private double scoreCapacity = 1;
     private double joinCapacity = 1;
     private double utilization;
+    private double contention;
     private double roundTripNanos;
     private boolean isDrainIgnored;
 
@@ -124,6 +125,24 @@ public final class NodePool {
             utilization = weightedUtilization / joinSum;
             roundTripNanos = countUsable(nodes) / roundTripRate;
         }
+    }
+
+    /** Averages the contention that nodes have reported since {@code sinceNanos}. A pool that is avoided for it sends no reports. */
+    void refreshContention(long sinceNanos) {
+        double sum = 0;
+        int count = 0;
+        for (NodeModel node : nodes) {
+            if (node.isUsable() && node.getReportedAtNanos() >= sinceNanos) {
+                sum += node.getLoad().getContention();
+                count++;
+            }
+        }
+        contention = sum / Math.max(1, count);
+    }
+
+    /** Returns the probability that a thread finds every core busy on the machine of a typical node. */
+    public double getContention() {
+        return contention;
     }
 
     private double computeMedian(ToDoubleFunction<WorkerLoad> getValue) {

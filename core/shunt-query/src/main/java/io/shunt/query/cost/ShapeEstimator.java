@@ -141,7 +141,8 @@ final class ShapeEstimator {
         var rowWork =
                 new Work(scoreNanos, fragment.joins() ? model.getJoinCosts().getMeanCpuNanos() : 0);
         NodePool pool = model.getPool(fragment.site());
-        double price = model.computePrice(
+        double price = model.computePlacementPrice(
+                pool,
                 fragment.site() == Site.JOIN_POOL ? getEstimate(Statistic.JOIN_UTILIZATION) : pool.getUtilization());
         double rowCount = Math.max(1, fragment.rowShare() * query.estimateRowCount());
         double rowNanos = Math.max(1, pool.predictRunNanos(rowWork));

@@ -9,7 +9,10 @@ import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CoordinatorStatus;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.protocol.wire.Request;
+import io.shunt.query.admission.ScreenDelayMeter;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.pipeline.Row;
 import io.shunt.query.execution.pipeline.RowPipeline;
@@ -50,6 +53,7 @@ public final class QueryTracker {
     private final RefusalSender refusals;
     private final PageScheduler pageScheduler;
     private final Map<ClientRequest.Key, QueryExecution> queryByKey = new LinkedHashMap<>();
+    private final ScreenDelayMeter screenDelays = new ScreenDelayMeter();
     private final TickSchedule ticks = new TickSchedule();
 
     private final RowVerdictCodec rowCodec = new RowVerdictCodec();
@@ -107,6 +111,10 @@ public final class QueryTracker {
         return needsDetails && aggregation instanceof RowAggregation rows
                 ? new DetailedAggregation(rows, explainers, snapshot, request)
                 : aggregation;
+    }
+
+    public ScreenDelayMeter getScreenDelays() {
+        return screenDelays;
     }
 
     public int getRunningCount() {
@@ -173,7 +181,16 @@ public final class QueryTracker {
                 .build());
     }
 
+    /** A large screen's delay is its own work. */
+    private void recordScreenDelay(ClientRequest request, long elapsedNanos) {
+        Request message = request.message();
+        if (message.hasScreen() && message.getScreen().getScansCount() <= config.maxBatchRowCount) {
+            screenDelays.recordScreen(elapsedNanos, request.getTimeoutNanos());
+        }
+    }
+
     public void reportRefusal(ClientRequest request) {
+        recordScreenDelay(request, request.getTimeoutNanos());
         var timeline = RequestTimeline.createRefused(request.message(), request.getSentNanos(), request.arrivalNanos());
         observers.forEach(observer -> observer.onSlowRequest(timeline));
     }
@@ -181,8 +198,11 @@ public final class QueryTracker {
     void onEnded(QueryExecution query) {
         queryByKey.remove(query.request.key());
         ticks.removeQuery(query);
-        if (RequestTimeline.isSlow(
-                query.request.message(), query.getFailure() == null, query.nanoTime() - query.request.getSentNanos())) {
+        long elapsedNanos = query.nanoTime() - query.request.getSentNanos();
+        Failure failure = query.getFailure();
+        boolean wasShed = failure != null && failure.getMessage().startsWith("cause=capacity");
+        recordScreenDelay(query.request, wasShed ? query.request.getTimeoutNanos() : elapsedNanos);
+        if (RequestTimeline.isSlow(query.request.message(), failure == null, elapsedNanos)) {
             RequestTimeline timeline = query.buildTimeline();
             if (timeline != null) {
                 observers.forEach(observer -> observer.onSlowRequest(timeline));

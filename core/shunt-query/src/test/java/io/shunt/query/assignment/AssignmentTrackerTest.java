@@ -42,6 +42,7 @@ class AssignmentTrackerTest {
         AssignmentTracker tracker;
         double load;
         double slowdown = 1;
+        float screenDelayShare;
         boolean isAlive;
 
         Loop(SimulatedNode node) {
@@ -49,7 +50,10 @@ class AssignmentTrackerTest {
 
             isAlive = true;
             tracker = new AssignmentTracker(
-                    node.getContext(), () -> LoadReport.newBuilder().setLoad((float) Math.min(2, load)));
+                    node.getContext(),
+                    () -> LoadReport.newBuilder()
+                            .setLoad((float) Math.min(2, load))
+                            .setScreenDelayShare(screenDelayShare));
             node.start(topology, this);
         }
 
@@ -185,6 +189,18 @@ class AssignmentTrackerTest {
         loops.forEach(loop -> loop.slowdown = 1);
         runSeconds(5);
         assertThat(loops).noneMatch(loop -> loop.tracker.isOutlier());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 6"})
+    void throttlesSweepsOnEveryLoopUnlessTheDelayIsLocal(int delayedCount, int expectedCount) {
+        loops.subList(0, delayedCount).forEach(loop -> loop.screenDelayShare = 0.8f);
+
+        runSeconds(2);
+
+        assertThat(loops)
+                .filteredOn(loop -> loop.tracker.getSweepThrottle().getAdmittedShare() < 1)
+                .hasSize(expectedCount);
     }
 
     private Assignment getAssignment() {

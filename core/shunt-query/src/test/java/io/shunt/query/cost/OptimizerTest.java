@@ -79,12 +79,25 @@ class OptimizerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, JOIN_POOL", "0.9, INTAKE_POOL"})
+    @CsvSource({"0, JOIN_POOL", "0.7, JOIN_POOL", "0.9, INTAKE_POOL"})
     void scoresOnIntakeNodesOnlyWhileJoinWorkersAreBusy(double joinUtilization, Site expectedSite) {
         fillPool(model.getJoinPool(), 6, 1, joinUtilization);
         query.rowCount = 1;
 
         assertThat(optimize(null).shape().scoreSite()).isEqualTo(expectedSite);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.2, 0, INTAKE_POOL", "0.6, 0, JOIN_POOL", "0.6, 1000, INTAKE_POOL"})
+    void scoresOnNoIntakeNodeWhoseMachineWasLatelyFull(float contention, long ageMillis, Site expectedSite) {
+        fillPool(model.getJoinPool(), 6, 1, 0.95);
+        for (NodeModel node : model.getIntakePool().getNodes()) {
+            node.recordLoad(node.getLoad().toBuilder().setContention(contention).build(), 0, 0);
+        }
+        model.refresh(ageMillis * MILLISECOND);
+
+        assertThat(optimize(null).shape().scoreSite()).isEqualTo(expectedSite);
+        assertThat(model.avoidsIntakeNodes(42, ScorerSet.of(0), 0)).isEqualTo(expectedSite == Site.JOIN_POOL);
     }
 
     @ParameterizedTest

@@ -157,7 +157,9 @@ public final class RowScheduler {
 
     /** Sends a batch to the planned pool, or to the other if that has no worker for it. */
     private Outcome dispatchBatch(RowQueue queue, StageExecution head, Work work, double backlogNanos, long nowNanos) {
-        if (head.pendingScorers.isEmpty()) {
+        if (head.pendingScorers.isEmpty()
+                || model.avoidsIntakeNodes(
+                        head.pipeline.getPlan().getSnapshot().scorerDigest(), head.pendingScorers, nowNanos)) {
             return dispatchToPool(model.getJoinPool(), queue, head, work, backlogNanos, nowNanos);
         }
         boolean prefersIntake = getPlannedFragment(head).site() == Site.INTAKE_POOL

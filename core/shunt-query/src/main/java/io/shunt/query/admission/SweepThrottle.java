@@ -1,0 +1,91 @@
+package io.shunt.query.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.Request;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Refuses sweeps at their root, before any shard works on them, while the screens of busy loops are close to their
+ * deadlines. The admitted share falls multiplicatively and rises additively, so the loops of a cluster, which get the same
+ * measurements, converge on one share. See journal/decisions/screens-first.md.
+ */
+public final class SweepThrottle {
+    /** Sweeps are refused while {@link ScreenDelayMeter} exceeds this. */
+    private static final double MAX_DELAY_SHARE = 0.4;
+
+    /** The time in which the admitted share rises from 0 to 1 if no loop is busy. It is longer the higher the delay. */
+    private static final double RECOVERY_NANOS = SECONDS.toNanos(1);
+
+    /** A sweep with a longer timeout is never refused. Its work yields to that of screens. */
+    private static final long MAX_REFUSED_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    /** Two balancers, or one that has moved a group, send a measurement twice. */
+    private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A cluster admits one sweep in this time on average whatever the delay, so that screens cannot starve a few sweeps. */
+    private static final double RESERVED_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
+    private final LongAdder refusedCount;
+    private double admittedShare = 1;
+    private double delayShare;
+    private long recordedAtNanos;
+    private long requestedAtNanos;
+    private int loopCount = 1;
+
+    public SweepThrottle(EventLoop loop, Metrics metrics) {
+        this.loop = loop;
+        refusedCount = metrics.getCounter("sweeps_throttled_total");
+    }
+
+    public void setLoopCount(int count) {
+        loopCount = Math.max(1, count);
+    }
+
+    /** Records the cluster's latest measurement of {@link ScreenDelayMeter}. */
+    public void recordDelayShare(double newDelayShare) {
+        long nowNanos = loop.nanoTime();
+        if (nowNanos - recordedAtNanos < MIN_INTERVAL_NANOS) {
+            return;
+        }
+        admittedShare = getAdmittedShare();
+        // One measurement can be the backlog of a pause, which is over.
+        double lastingShare = admittedShare < 1 ? newDelayShare : Math.min(delayShare, newDelayShare);
+        if (lastingShare > MAX_DELAY_SHARE) {
+            admittedShare *= Math.pow(MAX_DELAY_SHARE / lastingShare, 2);
+        }
+        delayShare = newDelayShare;
+        recordedAtNanos = nowNanos;
+    }
+
+    /** Returns the share of the sweeps that are admitted. It recovers without measurements too. */
+    public double getAdmittedShare() {
+        double elapsedShare = (loop.nanoTime() - recordedAtNanos) / RECOVERY_NANOS;
+        double headroom = Math.max(0, 1 - delayShare / MAX_DELAY_SHARE);
+        return Math.min(1, admittedShare + Math.max(headroom * headroom * elapsedShare, elapsedShare - 1));
+    }
+
+    /** Throws {@code OVERLOADED} to refuse a client's sweep, or a step of a recall job. */
+    public void admitSweep(Request request, long timeoutNanos) {
+        long nowNanos = loop.nanoTime();
+        double reservedShare = (nowNanos - requestedAtNanos) / (RESERVED_INTERVAL_NANOS * loopCount);
+        requestedAtNanos = nowNanos;
+        double share = getAdmittedShare();
+        if (share < 1
+                && (request.getSweep().getRecall().hasStep()
+                        || (timeoutNanos <= MAX_REFUSED_TIMEOUT_NANOS
+                                && OverloadController.drawRank(request, loop.random())
+                                        < 1 - Math.max(share, reservedShare)))) {
+            refusedCount.increment();
+            throw new ShuntException(
+                    ErrorCode.OVERLOADED,
+                    "cause=capacity: screens go first, and take timeout_percent=" + Math.round(100 * delayShare));
+        }
+    }
+}

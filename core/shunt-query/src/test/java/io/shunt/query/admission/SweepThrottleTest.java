@@ -1,0 +1,103 @@
+package io.shunt.query.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
+import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.testkit.SimulatedEventLoop;
+import io.shunt.testkit.VirtualScheduler;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SweepThrottleTest {
+    private final VirtualScheduler scheduler = new VirtualScheduler(1);
+    private final SweepThrottle throttle = new SweepThrottle(new SimulatedEventLoop(scheduler), new Metrics());
+
+    @Test
+    void refusesNothingAfterSingleHighMeasurements() {
+        recordDelayShares(1, 0.3, 1, 0, 1);
+
+        assertThat(countRefusedSweeps(400)).isZero();
+    }
+
+    @Test
+    void refusesMoreWithEachHighMeasurementButNoLongSweep() {
+        recordDelayShares(0.8, 0.8);
+        assertThat(countRefusedSweeps(400)).isBetween(700L, 800L);
+
+        recordDelayShares(0.8);
+        assertThat(countRefusedSweeps(400)).isBetween(910L, 960L);
+        assertThat(countRefusedSweeps(3_000)).isZero();
+    }
+
+    @Test
+    void countsARepeatedMeasurementOnce() {
+        recordDelayShares(0.8);
+        throttle.recordDelayShare(0.8);
+
+        assertThat(throttle.getAdmittedShare()).isOne();
+    }
+
+    @Test
+    void recoversSlowlyNearTheLimitAndWithinASecondWhenNoLoopIsBusy() {
+        recordDelayShares(0.8, 0.8, 0.3, 0.3, 0.3, 0.3, 0.3, 0);
+        assertThat(throttle.getAdmittedShare()).isCloseTo(0.31, within(0.01));
+
+        recordDelayShares(0, 0, 0, 0);
+        assertThat(countRefusedSweeps(400)).isZero();
+    }
+
+    @Test
+    void recoversWithoutMeasurements() {
+        recordDelayShares(1, 1, 1, 1);
+
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(countRefusedSweeps(400)).isZero();
+    }
+
+    @Test
+    void admitsTwoSweepsASecondInTheWholeCluster() {
+        throttle.setLoopCount(4);
+        int admittedCount = 0;
+        for (int queryId = 1; queryId <= 1_000; queryId++) {
+            recordDelayShares(1);
+            admittedCount += isRefused(queryId, 400) ? 0 : 1;
+        }
+
+        assertThat(admittedCount).as("sweeps in 200 s on one of four loops").isBetween(75, 125);
+    }
+
+    private void recordDelayShares(double... shares) {
+        for (double share : shares) {
+            scheduler.runFor(Duration.ofMillis(200));
+            throttle.recordDelayShare(share);
+        }
+    }
+
+    private long countRefusedSweeps(long timeoutMillis) {
+        return LongStream.rangeClosed(1, 1_000)
+                .filter(queryId -> isRefused(queryId, timeoutMillis))
+                .count();
+    }
+
+    private boolean isRefused(long queryId, long timeoutMillis) {
+        try {
+            throttle.admitSweep(
+                    Request.newBuilder()
+                            .setSweep(SweepQuery.newBuilder().setQueryId(queryId))
+                            .build(),
+                    MILLISECONDS.toNanos(timeoutMillis));
+            return false;
+        } catch (ShuntException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+            return true;
+        }
+    }
+}
