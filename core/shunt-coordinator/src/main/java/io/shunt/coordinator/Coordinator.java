@@ -90,6 +90,11 @@ public final class Coordinator implements Component {
         this.decisionRecorder = decisionRecorder;
     }
 
+    /** See {@link QueryEngine#setCpuCores}. */
+    public void setCpuCores(double cores) {
+        engine.setCpuCores(cores);
+    }
+
     @Override
     public void start() {
         startedAtNanos = loop.nanoTime();

@@ -30,4 +30,9 @@ public interface ScanWriter {
      * @param intervalNanos the interval at which the caller flushes, by which replicas pace their commits
      */
     int flush(long intervalNanos);
+
+    /** Returns the mean utilization, from 0 to 1, that the replicas have reported in their latest replies. */
+    default double getReplicaUtilization() {
+        return 0;
+    }
 }

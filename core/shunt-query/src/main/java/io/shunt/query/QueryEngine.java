@@ -168,6 +168,11 @@ public final class QueryEngine implements Component {
         context.metrics().registerGauge("buffered_row_bytes", memory::getUsedBytes);
     }
 
+    /** Sets the node's CPU quota. Below one core, it limits the spare time that the event loop spends on short batches. */
+    public void setCpuCores(double cores) {
+        batcher.setCpuCores(cores);
+    }
+
     @Override
     public void start() {
         pins.add(_ -> {});

@@ -60,6 +60,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final Scrubber scrubber;
     private final RollbackDetector rollbackDetector;
     private final StationCheck stationCheck;
+    private final UtilizationMeter utilizationMeter;
     private final WriteHandler writeHandler;
     private final ReadHandler readHandler;
     private final HistoryHandler historyHandler;
@@ -164,11 +165,13 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.scrubber = new Scrubber(context, store, disk, scrubExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());
+        this.utilizationMeter = new UtilizationMeter(context.loop());
         this.writeHandler = new WriteHandler(
                 store,
                 replicaByGroupId,
                 () -> streamRecoveringReplicas().findAny().isPresent(),
                 rollbackDetector::recordAcknowledgement,
+                utilizationMeter,
                 metrics);
         metrics.registerGauge(
                 "storage_recovering_groups", () -> streamRecoveringReplicas().count());
@@ -182,6 +185,11 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 () -> listCopies().stream()
                         .mapToLong(GroupCopyProgress::getRemainingRowCount)
                         .sum());
+    }
+
+    /** Sets the node's CPU quota, against which the replica reports its utilization to writers. */
+    public void setCpuCores(double cores) {
+        utilizationMeter.setCpuCores(cores);
     }
 
     @Override

@@ -39,6 +39,7 @@ final class WriteHandler {
     private final Map<Integer, GroupReplica> replicaByGroupId;
     private final BooleanSupplier isRecovering;
     private final ToLongFunction<String> getPositionForWriter;
+    private final UtilizationMeter utilizationMeter;
     private final RowBuffer incomingRows = new RowBuffer();
     /** The acknowledgements of the commit that has just ended. */
     private final Map<Peer, WriteReply.Builder> replyByWriter = new LinkedHashMap<>();
@@ -54,7 +55,9 @@ final class WriteHandler {
             Map<Integer, GroupReplica> replicaByGroupId,
             BooleanSupplier isRecovering,
             ToLongFunction<String> getPositionForWriter,
+            UtilizationMeter utilizationMeter,
             Metrics metrics) {
+        this.utilizationMeter = utilizationMeter;
         this.getPositionForWriter = getPositionForWriter;
         this.store = store;
         this.replicaByGroupId = replicaByGroupId;
@@ -188,6 +191,7 @@ final class WriteHandler {
         replyByWriter.forEach((writer, reply) -> writer.send(Envelope.newBuilder()
                 .setStorage(StorageMessage.newBuilder()
                         .setWriteReply(reply.setFeedClockNanos(store.feedHorizon.getClockNanos())
+                                .setUtilization(utilizationMeter.sampleUtilization())
                                 .setWallTimeNanos(store.feedHorizon.getPresentNanos())
                                 .setEarliestWallTimeNanos(store.feedHorizon.getEarliestNanos())))
                 .build()));

@@ -81,6 +81,23 @@ class QuorumWriterTest {
     }
 
     @Test
+    void learnsTheMeanUtilizationOfTheReplicasQuotas() {
+        for (int index = 0; index < 4; index++) {
+            cluster.get(index).replica.setCpuCores(0.25);
+        }
+        for (int writeIndex = 0; writeIndex < 100; writeIndex++) {
+            for (int index = 0; index < 4; index++) {
+                var loop = cluster.get(index).node.getLoop();
+                loop.execute(() -> loop.consumeCpu(MILLISECONDS.toNanos(1)));
+            }
+            cluster.startWrite(cluster.createScans(1), Duration.ofSeconds(1));
+            cluster.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(cluster.writer.getReplicaUtilization()).isBetween(0.38, 0.45);
+    }
+
+    @Test
     void sendsOneMessagePerReplicaForAllWritesOfAFlush() {
         cluster.addStation(4, 0, 1, 2);
         cluster.waitUntilAllReady();

@@ -209,6 +209,7 @@ public final class NodeAssembly implements Component {
                 add(new ScorerUploads(context, history)),
                 observers,
                 decisionLog == null ? DecisionRecorder.NONE : decisionLog));
+        coordinator.setCpuCores(getCores(member));
         var jobServices = new JobServices(
                 coordinator::submitJobStep,
                 catalog::changeRecallJob,
@@ -234,6 +235,7 @@ public final class NodeAssembly implements Component {
                 resources.createExecutor("scan-write"),
                 resources.createExecutor("scan-read"),
                 resources.createExecutor("scan-scrub")));
+        replica.setCpuCores(getCores(member));
         // A coordinator's runs must stay known if it shares its machine with the only catalog replica.
         add(new ProgressWitness(context.loop(), new MemoryDisk(), resources.createExecutor("run-witness")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));

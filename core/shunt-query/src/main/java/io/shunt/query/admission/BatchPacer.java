@@ -8,14 +8,14 @@ import io.shunt.query.cost.SchedulerConfig;
 
 /**
  * Computes the shortest interval between writes that this coordinator can afford. The messages to one replica have a
- * budget of CPU time: the spare time of this event loop or of its workers, whichever is less, and a share of the work of
+ * budget of CPU time: the spare time of this event loop, its workers or its replicas, whichever is least, and a share of the work of
  * the rows that they carry. See journal/decisions/spare-time-batching.md.
  */
 final class BatchPacer {
-    /** The event loop has no spare time from this load on, which is just below {@link CoordinatorRouting#BUSY_LOAD}. */
+    /** The event loop has no spare time from this share of its core or quota on, which is just below {@link CoordinatorRouting#BUSY_LOAD}. */
     private static final double MAX_SPARE_LOOP_LOAD = 0.6;
 
-    /** The workers have none from this utilization on. It stands for the load of the machines, which other nodes share. */
+    /** Workers and replicas have none from this utilization on. It stands for the load of the machines, which other nodes share. */
     private static final double MAX_SPARE_WORKER_UTILIZATION = 0.45;
 
     /** The cores that each unit of spare load adds to the budget. A higher gain would make the interval oscillate. */
@@ -35,6 +35,7 @@ final class BatchPacer {
 
     private final SchedulerConfig config;
     private final CostModel model;
+    private double loopCores = 1;
     private double messagesPerWrite = 1;
     private long unsampledRowCount;
     private long unsampledMessageCount;
@@ -52,6 +53,10 @@ final class BatchPacer {
         this.model = model;
     }
 
+    void setCpuCores(double cores) {
+        loopCores = Math.min(1, cores);
+    }
+
     void recordScreenedRows(int rowCount) {
         unsampledRowCount += rowCount;
     }
@@ -64,7 +69,7 @@ final class BatchPacer {
     }
 
     /** {@code loopLoad} is {@link LoadMeter#getTotalLoad}, which also rises while the loop waits for a core. */
-    void refresh(int queryCount, double loopLoad, long nowNanos) {
+    void refresh(int queryCount, double loopLoad, double replicaUtilization, long nowNanos) {
         double retainedShare = MEMORY_NANOS / (MEMORY_NANOS + (double) (nowNanos - sampledAtNanos));
         rowsPerNano = retainedShare * (rowsPerNano + unsampledRowCount / MEMORY_NANOS);
         messagesPerNano = retainedShare * (messagesPerNano + unsampledMessageCount / MEMORY_NANOS);
@@ -75,8 +80,10 @@ final class BatchPacer {
 
         double utilization = Math.max(
                 model.getIntakePool().getUtilization(), model.getJoinPool().getUtilization());
-        double spareCores = SPARE_GAIN
-                * Math.max(0, Math.min(MAX_SPARE_LOOP_LOAD - loopLoad, MAX_SPARE_WORKER_UTILIZATION - utilization));
+        double spareLoad = Math.min(
+                MAX_SPARE_LOOP_LOAD * loopCores - loopLoad,
+                MAX_SPARE_WORKER_UTILIZATION - Math.max(utilization, replicaUtilization));
+        double spareCores = SPARE_GAIN * Math.max(0, spareLoad);
         double headroom = Math.clamp(
                 Math.min((1 - utilization) / MIN_WORKER_IDLE_SHARE, (1 - loopLoad) / MIN_LOOP_IDLE_SHARE),
                 MIN_HEADROOM,

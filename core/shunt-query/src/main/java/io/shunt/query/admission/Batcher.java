@@ -61,10 +61,14 @@ public final class Batcher {
         this.pacer = new BatchPacer(config, model);
     }
 
+    public void setCpuCores(double cores) {
+        pacer.setCpuCores(cores);
+    }
+
     /** Adapts the intervals to the recent load. */
     public void refresh(long nowNanos) {
         loopLoad = loadMeter.getTotalLoad(nowNanos);
-        pacer.refresh(queryCount.getAsInt() + storeCount, loopLoad, nowNanos);
+        pacer.refresh(queryCount.getAsInt() + storeCount, loopLoad, writer.getReplicaUtilization(), nowNanos);
         loadMeter.setElasticLoad(pacer.getElasticLoad());
     }
 
@@ -106,9 +110,10 @@ public final class Batcher {
         return rowTimer.addQuery(getRowIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
-    /** Schedules the next flush of {@link #getWriter}, and returns its time. */
-    public long scheduleWrite(long timeoutNanos, long nowNanos) {
-        return writeTimer.addQuery(getIntervalNanos(), getMaxDelayNanos(timeoutNanos), nowNanos);
+    /** Schedules the next flush of {@link #getWriter}, and returns its time. A full batch of rows saves nothing by waiting. */
+    public long scheduleWrite(int rowCount, long timeoutNanos, long nowNanos) {
+        return writeTimer.addQuery(
+                rowCount < config.maxBatchRowCount ? getIntervalNanos() : 0, getMaxDelayNanos(timeoutNanos), nowNanos);
     }
 
     /** Like {@link #scheduleWrite}, for scans that are also being joined. */

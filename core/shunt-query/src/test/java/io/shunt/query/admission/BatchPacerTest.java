@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 class BatchPacerTest {
     private final CostModel model = createCostModel();
     private int queryCount = 100;
+    private double cpuCores = 1;
+    private double replicaUtilization;
 
     @Test
     void neverDelaysASequentialCaller() {
@@ -36,6 +38,21 @@ class BatchPacerTest {
         fillPool(model.getJoinPool(), 4, 1, 0.5);
 
         assertThat(measureIntervalNanos(1_000, 0.1)).isGreaterThan(20 * MILLISECOND);
+    }
+
+    @Test
+    void spendsNoIdleTimeOfTheLoopWhileReplicasAreHalfBusy() {
+        replicaUtilization = 0.5;
+
+        assertThat(measureIntervalNanos(1_000, 0.1)).isGreaterThan(20 * MILLISECOND);
+    }
+
+    @Test
+    void measuresSpareTimeAgainstTheCpuQuota() {
+        cpuCores = 0.5;
+
+        assertThat(measureIntervalNanos(1_000, 0.1)).isEqualTo(CONFIG.tickNanos);
+        assertThat(measureIntervalNanos(1_000, 0.3)).isGreaterThan(20 * MILLISECOND);
     }
 
     @Test
@@ -69,10 +86,11 @@ class BatchPacerTest {
 
     private BatchPacer runPacer(int rowsPerSecond, double loopLoad) {
         var pacer = new BatchPacer(CONFIG, model);
+        pacer.setCpuCores(cpuCores);
         for (long nowNanos = 10 * MILLISECOND; nowNanos <= 2_000 * MILLISECOND; nowNanos += 10 * MILLISECOND) {
             pacer.recordScreenedRows(rowsPerSecond / 100);
             pacer.recordWrite(4);
-            pacer.refresh(queryCount, loopLoad, nowNanos);
+            pacer.refresh(queryCount, loopLoad, replicaUtilization, nowNanos);
         }
         return pacer;
     }

@@ -35,7 +35,7 @@ class BatcherTest implements VersionPinner, ScanWriter {
         recordLatencies(20, 4);
         batcher.refresh(START_NANOS);
         batcher.schedulePin(TIMEOUT_NANOS, START_NANOS);
-        batcher.scheduleWrite(TIMEOUT_NANOS, START_NANOS);
+        batcher.scheduleWrite(1, TIMEOUT_NANOS, START_NANOS);
         batcher.flushIfDue(START_NANOS);
     }
 
@@ -65,8 +65,14 @@ class BatcherTest implements VersionPinner, ScanWriter {
 
     @Test
     void keepsTheIntervalOfAStore() {
-        assertThat(batcher.scheduleWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+        assertThat(batcher.scheduleWrite(1, TIMEOUT_NANOS, START_NANOS) - START_NANOS)
                 .isEqualTo(CONFIG.tickNanos);
+    }
+
+    @Test
+    void sendsAFullBatchOfRowsAtOnce() {
+        assertThat(batcher.scheduleWrite(CONFIG.maxBatchRowCount, TIMEOUT_NANOS, START_NANOS))
+                .isEqualTo(START_NANOS);
     }
 
     @Test

@@ -51,6 +51,9 @@ public final class QuorumWriter implements Component, ScanWriter {
     private static final int BATCH_OVERHEAD_BYTES = 1 << 10;
     private static final long TIMER_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
+    /** The mean utilization spans this many replies, so one slow replica, which no quorum needs, counts little. */
+    private static final int UTILIZATION_SAMPLE_COUNT = 16;
+
     private static final class Route {
         final ReplicaGroup group;
         final List<ReplicaLink> links;
@@ -92,6 +95,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private long pendingBytes;
     private long flushIntervalNanos;
+    private double replicaUtilization;
     private boolean hasUnsentScans;
     private boolean timerScheduled;
     private boolean isPinning;
@@ -259,6 +263,11 @@ public final class QuorumWriter implements Component, ScanWriter {
         return replicaCount;
     }
 
+    @Override
+    public double getReplicaUtilization() {
+        return replicaUtilization;
+    }
+
     private void sendBatch(RoutedBatch routed) {
         sentBatchById.put(routed.batch().id, routed);
         unconfirmedSinceNanosByGroupId.putIfAbsent(routed.route().group.getId(), loop.nanoTime());
@@ -290,6 +299,8 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         long nowNanos = loop.nanoTime();
         link.recordReply(envelope.getStorage().getWriteReply().getRequestSentNanos(), nowNanos);
+        replicaUtilization += (envelope.getStorage().getWriteReply().getUtilization() - replicaUtilization)
+                / UTILIZATION_SAMPLE_COUNT;
         for (WriteAck ack : envelope.getStorage().getWriteReply().getAcksList()) {
             RoutedBatch routed = sentBatchById.get(ack.getBatchId());
             int replicaIndex = routed == null ? -1 : routed.route().links.indexOf(link);

@@ -138,7 +138,7 @@ public final class StoreExecution {
     private void write(List<EncodedScan> scans, Consumer<@Nullable Failure> onOutcome) {
         long timeoutNanos = request.deadlineNanos() - loop.nanoTime();
         batcher.addStores(1);
-        batcher.scheduleWrite(request.getTimeoutNanos(), loop.nanoTime());
+        batcher.scheduleWrite(scans.size(), request.getTimeoutNanos(), loop.nanoTime());
         Consumer<@Nullable Failure> onWriteEnded = failure -> {
             batcher.addStores(-1);
             onOutcome.accept(failure);
