@@ -98,6 +98,13 @@ final class HostMonitor {
         }
     }
 
+    /** A node's first reply runs cold code, which would otherwise stall all nodes in the first measured second. */
+    void warmUpCounters() {
+        nodes.getNodes().forEach(node -> {
+            var _ = nodes.getMeter(node).readCounters(RESUME_TIMEOUT);
+        });
+    }
+
     void sleepUntil(long timeNanos) throws InterruptedException {
         NANOSECONDS.sleep(originNanos + timeNanos - System.nanoTime());
     }

@@ -185,6 +185,7 @@ final class HostRun implements AutoCloseable {
         // This runs each node's fault channel for the first time, which must not take the CPU time of the first
         // queries.
         faultLoop.execute(() -> startFaults(NettyEventLoop.convertSystemTime(originNanos)));
+        monitor.warmUpCounters();
         if (upgrades != null) {
             upgrades.start(originNanos);
         }

@@ -44,6 +44,9 @@ final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Duration REPLAN_DEADLINE = Duration.ofMillis(60);
+    private static final Duration OVERLOAD_DELAY = Duration.ofMillis(150);
+    private static final Duration OVERLOAD_ROUND_INTERVAL = Duration.ofMillis(10);
+    private static final int OVERLOAD_ROUND_COUNT = 30;
     private static final int RULE_COUNT = 1_000;
     private static final int RULES_PER_CHANGE = 20;
     private static final int SCREENS_PER_ROUND = 6;
@@ -52,6 +55,7 @@ final class WarmUp {
     private static final int ROUNDS_PER_COLD_CACHE = 10;
     private static final int ROUNDS_PER_FEED_READ = 20;
     private static final int MAX_FAILURE_COUNT = 8;
+    private static final List<String> JOIN_WORKER_IDS = List.of("rule-0", "mixed-0");
     private static final List<String> COUNTRIES = List.of("GB", "DE", "NA", "US", "CN", "BR", "FR");
 
     private final RandomGenerator random = new SplittableRandom(1);
@@ -107,6 +111,9 @@ final class WarmUp {
             if (round % ROUNDS_PER_RULE_CHANGE == 0) {
                 runStep(() -> changeRules(RULES_PER_CHANGE));
                 forceReplans();
+                if (role == NodeRole.COORDINATOR) {
+                    forceOverload();
+                }
             }
             if (round == 0) {
                 runStep(this::changeGroup);
@@ -183,14 +190,30 @@ final class WarmUp {
 
     private void forceReplans() {
         for (String nodeId : List.of("intake-0", "rule-0")) {
-            cluster.delayWorker(nodeId, REPLAN_DEADLINE);
+            cluster.delayWorkers(List.of(nodeId), REPLAN_DEADLINE);
             runRound(REPLAN_DEADLINE);
-            cluster.delayWorker(nodeId, Duration.ZERO);
+            cluster.delayWorkers(List.of(nodeId), Duration.ZERO);
         }
+    }
+
+    /** The code that sheds, refuses and logs queries would otherwise be compiled in the first stall, and prolong it. */
+    private void forceOverload() throws InterruptedException {
+        cluster.delayWorkers(JOIN_WORKER_IDS, OVERLOAD_DELAY);
+        List<CompletableFuture<?>> queries = new ArrayList<>();
+        for (int round = 0; round < OVERLOAD_ROUND_COUNT; round++) {
+            queries.addAll(sendRound(REPLAN_DEADLINE.multipliedBy(1 + round % 4)));
+            Thread.sleep(OVERLOAD_ROUND_INTERVAL);
+        }
+        countAnswers(queries);
+        cluster.delayWorkers(JOIN_WORKER_IDS, Duration.ZERO);
     }
 
     /** Returns the number of queries that were answered. */
     private int runRound(Duration deadline) {
+        return countAnswers(sendRound(deadline));
+    }
+
+    private List<CompletableFuture<?>> sendRound(Duration deadline) {
         now = now.plusMillis(1);
         List<CompletableFuture<?>> queries = new ArrayList<>();
         for (int index = 0; index < SCREENS_PER_ROUND; index++) {
@@ -203,7 +226,10 @@ final class WarmUp {
         for (int index = 0; index < SWEEPS_PER_ROUND; index++) {
             queries.add(client.sweep(createSweep(deadline)));
         }
-        // Refusals and timeouts run code that needs warming too.
+        return queries;
+    }
+
+    private static int countAnswers(List<CompletableFuture<?>> queries) {
         return queries.stream()
                 .mapToInt(query ->
                         query.handle((_, failure) -> failure == null ? 1 : 0).join())

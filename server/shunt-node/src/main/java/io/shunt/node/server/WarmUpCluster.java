@@ -22,6 +22,7 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
+import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;
@@ -161,9 +162,9 @@ public final class WarmUpCluster implements AutoCloseable {
         return EventLoops.call(loop, () -> nodes.stream().allMatch(node -> node.getUnreadyReason() == null));
     }
 
-    /** Delays what the coordinator sends to one worker, so that it replans. */
-    void delayWorker(String nodeId, Duration delay) {
-        faults.setRoundTrip(peerId -> peerId.equals(nodeId) ? delay.toNanos() : 0);
+    /** Delays what the coordinator sends to these workers, so that it replans. */
+    void delayWorkers(List<String> nodeIds, Duration delay) {
+        faults.setRoundTrip(peerId -> nodeIds.contains(peerId) ? delay.toNanos() : 0);
     }
 
     @Override
@@ -188,6 +189,14 @@ public final class WarmUpCluster implements AutoCloseable {
                     .openSpool(loop, createExecutor("decision-spool"));
             spools.add(spool);
             return spool;
+        }
+
+        @Override
+        public List<QueryObserver> createQueryObservers(NodeContext context) {
+            return enablesFaults && role == NodeRole.COORDINATOR
+                    ? List.of(new SlowRequestLog(directory.resolve("faults"))
+                            .createObserver(context.nodeId(), createExecutor("slow-requests")))
+                    : List.of();
         }
 
         @Override
