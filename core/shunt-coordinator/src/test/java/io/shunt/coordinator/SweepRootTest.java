@@ -187,6 +187,68 @@ class SweepRootTest {
         assertThat(listNodesOfNextSweep()).hasSize(3).contains(delayedNode);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void racesAPartThatIsLateBesideTheOthersAndTakesTheFirstResult(boolean isCopyFirst) {
+        startShortSweep();
+        parts.getFirst().node().getLoop().pause();
+        parts.subList(1, 3).forEach(Part::sendResult);
+        runMillis(10);
+
+        assertThat(parts).hasSize(4);
+        assertThat(parts.getLast().node()).isNotEqualTo(parts.getFirst().node());
+        assertThat(parts.getLast().request().getSweep())
+                .isEqualTo(parts.getFirst().request().getSweep());
+        parts.getFirst().node().getLoop().resume();
+        runMillis(2);
+        parts.get(isCopyFirst ? 3 : 0).sendResult();
+        assertThat(awaitWholeResult().getTrace().getRevisions(1).getTrigger()).isEqualTo("time");
+        runMillis(5);
+        assertThat(cancelledIds)
+                .contains(parts.get(isCopyFirst ? 0 : 3).request().getId());
+    }
+
+    @Test
+    void keepsTheCopyOfAShortPartWhenItsDelayedCoordinatorAnswersAProbe() {
+        startShortSweep();
+        SimulatedNode delayedNode = parts.getFirst().node();
+        cluster.network.setLinkModel((sender, _, _) -> sender.equals(delayedNode) ? 17_000_000 : 100_000);
+        runMillis(70);
+
+        assertThat(parts).hasSize(4);
+        assertThat(cancelledIds).isEmpty();
+    }
+
+    @Test
+    void movesNoPartWhileItsOwnMessagesAreDelayed() {
+        startShortSweep();
+        cluster.network.setLinkModel((sender, _, _) -> sender.equals(cluster.coordinatorNode) ? 30_000_000 : 100_000);
+        runMillis(80);
+
+        assertThat(parts).hasSize(3);
+    }
+
+    @Test
+    void movesAllPartsIfTheirCoordinatorsAreSilentWhileWorkersAnswer() {
+        startShortSweep();
+        parts.forEach(part -> part.node().getLoop().pause());
+        runMillis(50);
+
+        assertThat(parts).map(Part::node).hasSize(6).doesNotHaveDuplicates();
+    }
+
+    /** Replaces the running sweep by one that has run for 2 ms of its 100. */
+    private void startShortSweep() {
+        parts.forEach(Part::sendResult);
+        awaitWholeResult();
+        runMillis(10);
+        parts.clear();
+        cancelledIds.clear();
+        requestId = cluster.sweep(100);
+        runMillis(2);
+        assertThat(parts).hasSize(3);
+    }
+
     @Test
     void failsOverToACoordinatorWhoseLastReportSaidThatItDrains() {
         cluster = new TestCluster(1, "adaptive", Map.of());

@@ -43,7 +43,7 @@ public interface TaskStatus {
     /** Returns the time until the earliest deadline among the task's queries. */
     long getSlackNanos(long nowNanos);
 
-    /** Returns the estimated CPU time of the task's rows, which is 0 unless they were shipped. */
+    /** Returns the estimated CPU time of the rows that a copy of the task would score and join, which is 0 for a read. */
     double getWorkNanos();
 
     /** Returns the part of {@link #getWorkNanos} that is scoring, or 0 if a row's scores cost less than an exchange. */
@@ -54,6 +54,11 @@ public interface TaskStatus {
 
     /** Returns the delay that one unit of worker time adds to other queries in the task's pool. */
     double getPoolPrice();
+
+    /** Returns whether a copy may finish before this task if it is late, and has a known latency and price. */
+    default boolean canBeRaced() {
+        return true;
+    }
 
     /** Returns the expected latency of a copy on a typical node of the task's pool. */
     long getMeanCopyNanos();

@@ -2,7 +2,7 @@ package io.shunt.query.replan;
 
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.SchedulerConfig;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,14 @@ public final class TimeRule implements ReplanRule {
     private static final double BUDGET_PRICE = 25;
 
     private final SchedulerConfig config;
-    private final Map<Lane, Double> spentNanosByLane = new EnumMap<>(Lane.class);
+    private final Map<Budget, Double> spentNanosByBudget = new HashMap<>();
+
+    /** Cached parts cost far less than they earn, so they must not pay for the duplicates of batches. */
+    private record Budget(Lane lane, boolean isForParts) {
+        static Budget of(TaskStatus task) {
+            return new Budget(task.getLane(), task.isPart());
+        }
+    }
 
     public TimeRule(SchedulerConfig config) {
         this.config = config;
@@ -35,16 +42,18 @@ public final class TimeRule implements ReplanRule {
 
     @Override
     public void onCompleted(TaskStatus task, long nowNanos) {
-        spentNanosByLane.computeIfPresent(
-                task.getLane(),
+        spentNanosByBudget.computeIfPresent(
+                Budget.of(task),
                 (_, spentNanos) -> Math.max(0, spentNanos - computeBudgetShare(task) * getCostNanos(task)));
     }
 
     /** Returns null if the task stays. The alternatives are costed once it has left its validity range. */
     private @Nullable String describeCheaperMove(TaskStatus task, long nowNanos) {
+        if (!task.canBeRaced()) {
+            return null;
+        }
         long validNanos = computeValidNanos(task, nowNanos);
-        // The coordinator of a part replans its tasks itself, and a copy of the part would only join the same queue.
-        if (task.getElapsedNanos(nowNanos) <= validNanos || task.isPart()) {
+        if (task.getElapsedNanos(nowNanos) <= validNanos) {
             return null;
         }
         MoveCosts costs = MoveCosts.ofLateTask(task, nowNanos);
@@ -60,12 +69,15 @@ public final class TimeRule implements ReplanRule {
 
     /**
      * Returns the elapsed time up to which a task's node stays valid. Within two steps, its worker returns the unfinished rows or reports
-     * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm. A usual latency
-     * counts for up to half of the available time, which leaves a copy the other half.
+     * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm. A sweep waits for the slowest of
+     * its parts, so those have only half a step. A usual latency counts for up to half of the available time, which leaves a copy the other half.
      */
     private long computeValidNanos(TaskStatus task, long nowNanos) {
         long availableNanos = task.getElapsedNanos(nowNanos) + task.getSlackNanos(nowNanos);
         long usualNanos = Math.min(task.getUsualCopyNanos(), Math.max(task.getMeanCopyNanos(), availableNanos / 2));
+        if (task.isPart()) {
+            return Math.max(usualNanos, config.getStepNanos(availableNanos) / 2);
+        }
         // In a busy pool most late tasks only queue, as their copies would.
         double utilization = task.getNode().getLoad().getUtilization();
         return Math.max((long) ((1 + utilization * utilization) * usualNanos), 2 * config.getStepNanos(availableNanos));
@@ -83,10 +95,10 @@ public final class TimeRule implements ReplanRule {
     /** The limit rises with a task's lateness, so that many slightly late tasks cannot use up the budget of a straggler. */
     private boolean trySpendBudget(TaskStatus task, long nowNanos) {
         double lateness = (double) task.getElapsedNanos(nowNanos) / task.getUsualCopyNanos();
-        if (spentNanosByLane.getOrDefault(task.getLane(), 0.0) > lateness * config.memoryNanos / 2) {
+        if (spentNanosByBudget.getOrDefault(Budget.of(task), 0.0) > lateness * config.memoryNanos / 2) {
             return false;
         }
-        spentNanosByLane.merge(task.getLane(), getCostNanos(task), Double::sum);
+        spentNanosByBudget.merge(Budget.of(task), getCostNanos(task), Double::sum);
         return true;
     }
 }

@@ -28,6 +28,7 @@ final class FakeTask implements Reoptimizer.Target {
     /** How much sooner a copy would finish. */
     long slownessNanos;
 
+    boolean canBeRaced = true;
     boolean quiet;
     boolean costly;
     int probeCount;
@@ -60,6 +61,11 @@ final class FakeTask implements Reoptimizer.Target {
     @Override
     public Fragment getFragment() {
         return fragment;
+    }
+
+    @Override
+    public boolean canBeRaced() {
+        return canBeRaced;
     }
 
     @Override

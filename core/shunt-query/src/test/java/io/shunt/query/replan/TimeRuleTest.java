@@ -86,11 +86,35 @@ class TimeRuleTest {
     }
 
     @Test
-    void duplicatesNoPartOfASweep() {
-        FakeTask task = createOverdueTask(Lane.SWEEP);
-        task.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));
+    void duplicatesNoPartThatCannotBeRaced() {
+        FakeTask task = createOverduePart();
+        task.canBeRaced = false;
 
         assertThat(task.applyRule(rule, LATE_NANOS)).isEmpty();
+    }
+
+    @Test
+    void duplicatesAPartAfterASixteenthOfItsTime() {
+        FakeTask task = createOverduePart();
+        task.usualLatencyNanos = MILLISECOND;
+
+        assertThat(task.applyRule(rule, 62 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, 63 * MILLISECOND)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void earnsNoBudgetForBatchesFromCompletedParts() {
+        countDuplicates(Lane.SWEEP, TASK_COUNT);
+
+        IntStream.range(0, TASK_COUNT).forEach(_ -> rule.onCompleted(createOverduePart(), 0));
+
+        assertThat(countDuplicates(Lane.SWEEP, 1)).isZero();
+    }
+
+    private static FakeTask createOverduePart() {
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));
+        return task;
     }
 
     @Test

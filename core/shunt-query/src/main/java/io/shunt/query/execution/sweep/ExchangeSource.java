@@ -33,10 +33,14 @@ final class ExchangeSource {
     private final SweepExecution sweep;
     private final PartRouter router;
     private final PlanHistory history;
+    private final PartStatistics statistics;
     private final PlanNode.Exchange.Part part;
     private final Request partRequest;
     private final List<PartTask> tasks = new ArrayList<>(1);
     private @Nullable PartTask winner;
+    /** Has replaced the last task, whose copy has not started. */
+    private @Nullable Revision pendingRevision;
+
     private boolean released;
     private int moveCount;
 
@@ -44,11 +48,14 @@ final class ExchangeSource {
             SweepExecution sweep,
             PartRouter router,
             PlanHistory history,
+            PartStatistics statistics,
             PlanNode.Exchange.Part part,
             Request partRequest) {
         this.sweep = sweep;
         this.router = router;
         this.history = history;
+        this.statistics = statistics;
+        statistics.addPart();
         this.part = part;
         this.partRequest = partRequest;
     }
@@ -64,6 +71,10 @@ final class ExchangeSource {
     }
 
     private void startTask(NodeModel node, long nowNanos) {
+        if (pendingRevision != null) {
+            history.addRevision(pendingRevision, tasks.getLast().history, 0, nowNanos);
+            pendingRevision = null;
+        }
         var fragment = new Fragment(List.of(new PlanNode.Exchange(List.of(part))));
         var task = new PartTask(
                 router.getTaskTracker(),
@@ -86,12 +97,32 @@ final class ExchangeSource {
     }
 
     void onTaskReplaced(PartTask task, Revision revision, long nowNanos) {
-        task.isReplacedForHealth = revision.getTrigger() == Trigger.HEALTH;
+        task.isRaced = revision.getTrigger() == Trigger.TIME
+                && task.getState() == TaskStatus.State.RUNNING
+                && task.canBeRaced();
+        if (task.isRaced) {
+            // The next sweeps then avoid a coordinator that is paused or delayed.
+            task.probeNode(nowNanos);
+        }
+        pendingRevision = revision;
+        startCopy(nowNanos);
+    }
+
+    /** Starts the copy of the last task, which was replaced, unless no coordinator can take it yet. */
+    private void startCopy(long nowNanos) {
         NodeModel node = selectCoordinator(nowNanos);
-        if (!isObsolete() && hasSpareCapacity(node) && countRunningTasks() < MAX_RUNNING_TASK_COUNT) {
-            history.addRevision(revision, task.history, 0, nowNanos);
+        PartTask task = tasks.getLast();
+        if (!isObsolete()
+                && hasSpareCapacity(node)
+                && countRunningTasks() < MAX_RUNNING_TASK_COUNT
+                && !(task.isExpectedToFinish() && runsOnMachineOf(node))) {
             startTask(node, nowNanos);
         }
+    }
+
+    private boolean runsOnMachineOf(NodeModel node) {
+        return tasks.stream()
+                .anyMatch(task -> task.getState() == TaskStatus.State.RUNNING && task.runsOnMachineOf(node));
     }
 
     /**
@@ -119,7 +150,7 @@ final class ExchangeSource {
     private void movePart(PartTask task, NodeModel node, Trigger trigger, String reason, long nowNanos) {
         Reoptimizer.Replaceable move = (revision, _) -> {
             moveCount++;
-            history.addRevision(revision, task.history, 0, nowNanos);
+            pendingRevision = revision;
             task.tracker.cancelTask(task, nowNanos);
             startTask(node, nowNanos);
         };
@@ -144,8 +175,13 @@ final class ExchangeSource {
             }
         }
         cancelSurplusTask(nowNanos);
-        PartTask lastTask = tasks.getLast();
-        if (isObsolete() || (lastTask.getState() == TaskStatus.State.RUNNING && !lastTask.isReplacedForHealth)) {
+        if (isObsolete()) {
+            return;
+        }
+        if (tasks.stream().anyMatch(PartTask::isExpectedToFinish)) {
+            if (pendingRevision != null) {
+                startCopy(nowNanos);
+            }
             return;
         }
         NodeModel node = selectCoordinator(nowNanos);
@@ -155,7 +191,10 @@ final class ExchangeSource {
         }
     }
 
-    /** Keeps only the copy that has run longer, once a replaced task's coordinator has recovered. */
+    /**
+     * Keeps only one of two tasks of a long part, once the replaced one's coordinator has recovered. A short part keeps both,
+     * because a delayed coordinator also seems to recover with each of its late replies.
+     */
     private void cancelSurplusTask(long nowNanos) {
         if (tasks.size() < 2) {
             return;
@@ -163,10 +202,11 @@ final class ExchangeSource {
         PartTask original = tasks.get(tasks.size() - 2);
         PartTask copy = tasks.getLast();
         if (original.getState() == TaskStatus.State.RUNNING
-                && original.isReplacedForHealth
-                && copy.isResponsible()
+                && original.isReplaced()
+                && copy.getState() == TaskStatus.State.RUNNING
+                && copy.getElapsedNanos(nowNanos) > sweep.tracker.getConfig().memoryNanos
                 && hasSpareCapacity(original.getNode())) {
-            boolean isCopyAhead = nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
+            boolean isCopyAhead = !original.isRaced && nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
             if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
                 copy.tracker.cancelTask(copy, nowNanos);
                 startTask(original.getNode(), nowNanos);
@@ -185,9 +225,10 @@ final class ExchangeSource {
                 .count();
     }
 
-    void onResult(PartTask task) {
+    void onResult(PartTask task, long nowNanos) {
         if (!isObsolete()) {
             winner = task;
+            statistics.recordResult(task.getElapsedNanos(nowNanos), task.getOwnStallNanos(), task.history.rowCount);
             task.history.committedRowCount = task.history.rowCount;
             sweep.runStep(sweep::onPartResult);
         }
@@ -253,6 +294,10 @@ final class ExchangeSource {
 
     boolean isObsolete() {
         return winner != null || released || sweep.isEnded();
+    }
+
+    PartStatistics getStatistics() {
+        return statistics;
     }
 
     long getDeadlineNanos() {

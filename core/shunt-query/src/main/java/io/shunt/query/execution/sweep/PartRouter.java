@@ -111,9 +111,13 @@ public final class PartRouter {
         } else if (node.isFailed() || (!earlierTasks.isEmpty() && isOverloadLocal(node))) {
             // A full loop would get no copy, and a later candidate may.
             penalty = Penalty.STALLING;
+        } else if (!earlierTasks.isEmpty() && tasks.getHealth().hasUnansweredProbe(node)) {
+            // Its own part may be late too.
+            penalty = Penalty.FAILED_RACK;
         }
         for (PartTask task : earlierTasks) {
-            if ((task.lackedReplicas || task.wasShed) && task.runsOnMachineOf(node)) {
+            if ((task.lackedReplicas || task.wasShed || (task.isRaced && task.getEndNanos() < 0))
+                    && task.runsOnMachineOf(node)) {
                 penalty = penalty.combine(Penalty.FAILED);
             } else if (task.getNode().getMember().getRack() == node.getMember().getRack()) {
                 penalty = penalty.combine(Penalty.FAILED_RACK);

@@ -11,8 +11,11 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.cost.NodePool;
+import io.shunt.query.cost.Work;
 import io.shunt.query.execution.task.RemoteTask;
 import io.shunt.query.execution.task.TaskTracker;
 import io.shunt.query.execution.trace.PlanHistory;
@@ -25,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartTask extends RemoteTask {
     ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
-    /** The task was replaced because its coordinator was silent or stalling. */
-    boolean isReplacedForHealth;
+    /** The task was replaced for being later than its sweep's other parts, and may still finish first. */
+    boolean isRaced;
 
     /** The task's coordinator has reported that it cannot reach the replicas of the scans, or those of the catalog. */
     boolean lackedReplicas;
@@ -93,7 +96,7 @@ public final class PartTask extends RemoteTask {
         if (summary != null) {
             history.rowCount = (int) summary.getRowCount();
             tracker.endTask(this, State.COMPLETED, nowNanos);
-            source.onResult(this);
+            source.onResult(this, nowNanos);
         } else if (message.getProgress().getLacksReplicas()) {
             source.onReplicasUnreachable(this, "replicas", nowNanos);
         } else if (message.getProgress().getLacksCatalog()) {
@@ -116,6 +119,50 @@ public final class PartTask extends RemoteTask {
 
     public long getReceivedBytes() {
         return receivedBytes;
+    }
+
+    /** Returns whether the task runs, and its part needs no further one. */
+    boolean isExpectedToFinish() {
+        return getState() == State.RUNNING
+                && (!isReplaced() || (isRaced && !getNode().isFailed()));
+    }
+
+    /** A substitute may have none of the rows in its cache. */
+    @Override
+    protected Work getWork() {
+        CostModel model = tracker.getCostModel();
+        return new Work(model.predictNeededScoreNanos(), model.getJoinCosts().getMeanCpuNanos())
+                .multiply(source.getStatistics().getMeanRowCount());
+    }
+
+    /** A coordinator that has reported the part replans its tasks itself, and a copy would only join the same queues. */
+    @Override
+    public boolean canBeRaced() {
+        return source.getStatistics().hasMedian() && !wasReported();
+    }
+
+    @Override
+    public long getMeanCopyNanos() {
+        return source.getStatistics().getTypicalLatencyNanos() + predictJoinNanos();
+    }
+
+    /** After a stall of the root, a result may be among its unread input. */
+    @Override
+    public long getUsualCopyNanos() {
+        return Math.max(
+                source.getStatistics().getUsualLatencyNanos() + predictJoinNanos(),
+                getOwnStallEndNanos() - sentNanos + tracker.getConfig().tickNanos);
+    }
+
+    private long predictJoinNanos() {
+        NodePool pool = tracker.getCostModel().getJoinPool();
+        return (long) (pool.getRoundTripNanos() + pool.predictDrainNanos(getWork()));
+    }
+
+    /** The copy's rows run on many workers at once, so only the delay that they add to other queries counts. */
+    @Override
+    public double estimateCopyPriceNanos() {
+        return super.estimateCopyPriceNanos() * (1 - 1 / getPoolPrice());
     }
 
     @Override

@@ -220,10 +220,12 @@ public final class SweepExecution extends QueryExecution {
         List<PlanNode.Exchange.Part> parts =
                 ((PlanNode.Exchange) requireNonNull(plan).getLeaf()).parts();
         sources.clear();
+        var statistics = new PartStatistics();
         for (PlanNode.Exchange.Part part : parts) {
             String previousCoordinator =
                     previousCoordinators.size() == parts.size() ? previousCoordinators.get(sources.size()) : null;
-            sources.add(new ExchangeSource(this, router, history, part, createPartRequest(part, plan.getSnapshot())));
+            sources.add(new ExchangeSource(
+                    this, router, history, statistics, part, createPartRequest(part, plan.getSnapshot())));
             sources.getLast().start(previousCoordinator, nowNanos);
         }
         previousSources.forEach(source -> source.release(nowNanos));

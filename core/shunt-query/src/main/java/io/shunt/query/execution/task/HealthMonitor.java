@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * connection until its next message, and is probed meanwhile.
  */
 public final class HealthMonitor {
+    /** If this many coordinators fall silent together, and no node answers promptly, this coordinator's own link is slow. */
+    private static final int MIN_ISOLATION_PEER_COUNT = 3;
 
     private final NodeContext context;
     private final SchedulerConfig config;
@@ -43,10 +45,13 @@ public final class HealthMonitor {
     private final Peer localPeer;
     private final Map<String, Link> linkById = new LinkedHashMap<>();
     private final Set<Link> probedLinks = new LinkedHashSet<>();
+    private final OwnStalls ownStalls = new OwnStalls();
     private final LongAdder probeCount;
     private final LongAdder suspicionCount;
     private long newestRuleVersion;
-    private long stallEndNanos;
+    private long promptReplyNanos;
+    /** When this coordinator last found its own link slow. */
+    private long isolatedAtNanos;
 
     private static final class Link {
         private final NodeModel node;
@@ -154,8 +159,7 @@ public final class HealthMonitor {
     }
 
     private Stream<Link> streamSuspectWorkers() {
-        return linkById.values().stream()
-                .filter(link -> link.node.isSuspect() && link.node.getMember().getRole() != NodeRole.COORDINATOR);
+        return linkById.values().stream().filter(link -> link.node.isSuspect() && !isCoordinator(link.node));
     }
 
     /** Returns for how long silent replicas have left {@code group} without a read quorum, or 0. */
@@ -186,7 +190,7 @@ public final class HealthMonitor {
     }
 
     void recordOwnStall(long stallNanos, long nowNanos) {
-        stallEndNanos = nowNanos;
+        ownStalls.recordStall(stallNanos, nowNanos);
         probedLinks.forEach(link -> link.contactedAtNanos = Math.min(nowNanos, link.contactedAtNanos + stallNanos));
     }
 
@@ -204,16 +208,29 @@ public final class HealthMonitor {
 
     /** Records the latency of a reply to a message of {@code sentNanos}, less the time that the node held it. */
     void recordRoundTrip(NodeModel node, long sentNanos, long heldNanos, long nowNanos, long delayNanos) {
-        if (sentNanos < Math.max(stallEndNanos, requireNonNull(linkById.get(node.getId())).connectedAtNanos)) {
+        if (sentNanos < requireNonNull(linkById.get(node.getId())).connectedAtNanos) {
             return;
         }
         // A reply waits up to a tick here.
-        long roundTripNanos = nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos);
-        if (node.getMember().getRole() == NodeRole.COORDINATOR) {
-            recordLateness(node, sentNanos, roundTripNanos > getProbeTimeoutNanos(node), nowNanos);
-        } else {
-            node.recordRoundTrip(roundTripNanos);
+        long stallNanos = ownStalls.sumNanosSince(sentNanos);
+        long roundTripNanos = nowNanos - sentNanos - heldNanos - Math.min(delayNanos, config.tickNanos) - stallNanos;
+        if (stallNanos > 0 && roundTripNanos <= getProbeTimeoutNanos(node)) {
+            // The reply may have arrived at any time during the stalls. Only a lasting delay shows beside them.
+            return;
         }
+        boolean isLate = roundTripNanos > getProbeTimeoutNanos(node);
+        if (!isLate && !node.getId().equals(context.nodeId())) {
+            promptReplyNanos = nowNanos;
+        }
+        if (!isCoordinator(node)) {
+            node.recordRoundTrip(roundTripNanos);
+        } else if (sentNanos > isolatedAtNanos) {
+            recordLateness(node, sentNanos, isLate, nowNanos);
+        }
+    }
+
+    private static boolean isCoordinator(NodeModel node) {
+        return node.getMember().getRole() == NodeRole.COORDINATOR;
     }
 
     /**
@@ -233,7 +250,7 @@ public final class HealthMonitor {
 
     /** A full coordinator answers only after one or two long iterations of its event loop. */
     private double getProbeTimeoutNanos(NodeModel node) {
-        boolean isFullCoordinator = node.getMember().getRole() == NodeRole.COORDINATOR
+        boolean isFullCoordinator = isCoordinator(node)
                 && !CoordinatorRouting.hasSpareCapacity(node.getLoad().getUtilization());
         return (isFullCoordinator ? 6 : 1) * config.silenceNanos
                 + 2 * model.getJoinPool().getRoundTripNanos();
@@ -260,7 +277,7 @@ public final class HealthMonitor {
         for (NodeModel node : pool.getNodes()) {
             refresh(node, nowNanos);
             if (node.isHealthy()
-                    && !probedLinks.contains(linkById.get(node.getId()))
+                    && !hasUnansweredProbe(node)
                     && !(needsScorers && node.getLoad().getCannotScore())) {
                 return true;
             }
@@ -268,18 +285,46 @@ public final class HealthMonitor {
         return false;
     }
 
+    public boolean hasUnansweredProbe(NodeModel node) {
+        return probedLinks.contains(linkById.get(node.getId()));
+    }
+
     public boolean isProbing() {
         return !probedLinks.isEmpty();
     }
 
     public void checkProbes(long nowNanos) {
+        boolean isIsolated = checkIsolation(nowNanos);
         for (Link link : List.copyOf(probedLinks)) {
-
-            if (nowNanos - link.contactedAtNanos > getProbeTimeoutNanos(link.node)) {
+            double timeoutNanos = Math.max(
+                    getProbeTimeoutNanos(link.node),
+                    isIsolated && isCoordinator(link.node) ? (double) config.memoryNanos : 0);
+            if (nowNanos - link.contactedAtNanos > timeoutNanos) {
                 suspicionCount.increment();
                 markSuspect(link.node, link.contactedAtNanos);
             }
         }
+    }
+
+    /**
+     * Returns whether this coordinator's own link explains its unanswered probes. It would otherwise suspect every home, and
+     * move all parts of its sweeps to the few coordinators that it has not probed. A worker's prompt reply disproves it.
+     */
+    private boolean checkIsolation(long nowNanos) {
+        int silentCount = 0;
+        for (Link link : probedLinks) {
+            boolean isOverdue = nowNanos - link.contactedAtNanos > config.silenceNanos / 2;
+            silentCount += isCoordinator(link.node) && isOverdue && link.contactedAtNanos > promptReplyNanos ? 1 : 0;
+        }
+        if (silentCount < MIN_ISOLATION_PEER_COUNT) {
+            return false;
+        }
+        isolatedAtNanos = nowNanos;
+        model.getJoinPool().getNodes().stream()
+                .filter(NodeModel::isHealthy)
+                .limit(MIN_ISOLATION_PEER_COUNT)
+                .forEach(node -> probe(node, nowNanos));
+        return true;
     }
 
     public void markSuspect(NodeModel node, long silentSinceNanos) {

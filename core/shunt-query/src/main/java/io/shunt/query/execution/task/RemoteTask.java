@@ -26,9 +26,13 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     private long usualLatencyNanos;
 
     private long meanLatencyNanos;
-    /** How much longer the task's rows take on its node than on one of the median speed. */
+    /** How much longer the task's round trip and rows take on its node than on a typical one. */
     private long slownessNanos;
 
+    /** For how long this coordinator has stalled since it sent the task. */
+    private long ownStallNanos;
+
+    private long ownStallEndNanos;
     private long reportedAtNanos;
     private long endNanos = -1;
 
@@ -39,6 +43,7 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         this.lane = lane;
         this.node = node;
         this.sentNanos = nowNanos;
+        this.ownStallEndNanos = nowNanos;
         this.reportedAtNanos = nowNanos;
     }
 
@@ -54,17 +59,28 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         usualLatencyNanos = (long) (newPredictedNanos + usualExcessNanos);
         meanLatencyNanos = (long) (newPredictedNanos + meanExcessNanos);
         Work work = getWork();
+        double excessRoundTripNanos = node.getRoundTripNanos() - getPool().getRoundTripNanos();
         slownessNanos =
-                (long) Math.max(0, node.predictRunNanos(work) - getPool().predictMedianRunNanos(work));
+                (long) (Math.max(0, node.predictRunNanos(work) - getPool().predictMedianRunNanos(work))
+                        + (excessRoundTripNanos > tracker.getConfig().silenceNanos ? excessRoundTripNanos : 0));
     }
 
     public final double getPredictedNanos() {
         return predictedNanos;
     }
 
-    final void postponeOverdue(long delayNanos) {
-        usualLatencyNanos += delayNanos;
-        meanLatencyNanos += delayNanos;
+    final void recordOwnStall(long stallNanos, long nowNanos) {
+        ownStallNanos += Math.min(stallNanos, getElapsedNanos(nowNanos));
+        ownStallEndNanos = nowNanos;
+    }
+
+    /** Returns when this coordinator last resumed from a stall, or {@link #sentNanos} if it has had none since then. */
+    protected final long getOwnStallEndNanos() {
+        return ownStallEndNanos;
+    }
+
+    public final long getOwnStallNanos() {
+        return ownStallNanos;
     }
 
     public final void recordReport(long nowNanos) {
@@ -159,13 +175,13 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         return 0;
     }
 
-    /** Returns the estimated work of the shipped rows. */
+    /** Returns the estimated work of the rows that a copy would score and join. */
     protected Work getWork() {
         return Work.NONE;
     }
 
     @Override
-    public final double estimateCopyPriceNanos() {
+    public double estimateCopyPriceNanos() {
         return tracker.getCostModel().computeTaskPrice(getPool(), getWork());
     }
 
@@ -179,24 +195,24 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
-    public final long getMeanCopyNanos() {
-        return meanLatencyNanos - slownessNanos;
+    public long getMeanCopyNanos() {
+        return meanLatencyNanos + ownStallNanos - slownessNanos;
     }
 
     @Override
-    public final long getUsualCopyNanos() {
-        return usualLatencyNanos - slownessNanos;
+    public long getUsualCopyNanos() {
+        return getUsualLatencyNanos() - slownessNanos;
     }
 
     @Override
     public final long getUsualLatencyNanos() {
-        return usualLatencyNanos;
+        return usualLatencyNanos + ownStallNanos;
     }
 
     @Override
     public final boolean isQuiet(long nowNanos) {
         return nowNanos - reportedAtNanos
-                > tracker.getQuietLimitNanos(this, usualLatencyNanos, wasReported(), nowNanos);
+                > tracker.getQuietLimitNanos(this, getUsualLatencyNanos(), wasReported(), nowNanos);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ProbeReply;
 import io.shunt.protocol.wire.TaskOutput;
+import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.LatencyEstimator;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Sends tasks, passes each reply to its task, and has the {@link Reoptimizer} review the tasks that run or end unfinished. */
 public final class TaskTracker {
@@ -57,7 +59,7 @@ public final class TaskTracker {
         return config;
     }
 
-    CostModel getCostModel() {
+    public CostModel getCostModel() {
         return model;
     }
 
@@ -116,7 +118,7 @@ public final class TaskTracker {
     /** Notes that this coordinator has just resumed from a stall, which must not count against other nodes. */
     public void recordOwnStall(long stallNanos, long nowNanos) {
         health.recordOwnStall(stallNanos, nowNanos);
-        taskById.values().forEach(task -> task.postponeOverdue(Math.min(stallNanos, task.getElapsedNanos(nowNanos))));
+        taskById.values().forEach(task -> task.recordOwnStall(stallNanos, nowNanos));
     }
 
     public void reviewTasks(long nowNanos) {
@@ -166,18 +168,30 @@ public final class TaskTracker {
             onProbeReply(node, envelope.getExecution().getProbeReply(), nowNanos, delayNanos);
         } else if (envelope.hasClient()) {
             ClientMessage message = envelope.getClient();
-            health.recordReply(node, PartTask.toNodeLoad(message.getStatus()), nowNanos);
-            if (taskById.get(ResultPages.getRequestId(message)) instanceof PartTask task
-                    && task.getNode().equals(node)) {
-                task.onMessage(message, nowNanos);
+            RemoteTask task = findTask(ResultPages.getRequestId(message), node);
+            recordReply(node, task, PartTask.toNodeLoad(message.getStatus()), nowNanos);
+            if (task instanceof PartTask part) {
+                part.onMessage(message, nowNanos);
             }
         }
     }
 
+    private @Nullable RemoteTask findTask(long taskId, NodeModel node) {
+        RemoteTask task = taskById.get(taskId);
+        return task != null && task.getNode().equals(node) ? task : null;
+    }
+
+    /** The reply to an ended task has no known latency, so it cannot show that a suspect node answers promptly again. */
+    private void recordReply(NodeModel node, @Nullable RemoteTask task, WorkerLoad load, long nowNanos) {
+        if (task != null || !node.isSuspect()) {
+            health.recordReply(node, load, nowNanos);
+        }
+    }
+
     private void onOutput(NodeModel node, TaskOutput output, long nowNanos, long delayNanos) {
-        health.recordReply(node, output.getLoad(), nowNanos);
-        if (taskById.get(output.getTaskId()) instanceof WorkerTask task
-                && task.getNode().equals(node)) {
+        RemoteTask runningTask = findTask(output.getTaskId(), node);
+        recordReply(node, runningTask, output.getLoad(), nowNanos);
+        if (runningTask instanceof WorkerTask task) {
             health.recordRoundTrip(node, task.sentNanos, output.getElapsedNanos(), nowNanos, delayNanos);
             // A query that this output completes traces the task as completed.
             task.recordEnd(TaskStatus.State.COMPLETED, nowNanos);
