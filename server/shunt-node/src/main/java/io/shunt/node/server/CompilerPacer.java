@@ -44,10 +44,12 @@ final class CompilerPacer {
             // A method that has reached this percentage of a threshold ignores those three flags.
             new Flag("TieredOldPercentage", Integer.MAX_VALUE, 1_000));
 
-    /** In a warm-up, a method that runs once for each query reaches the thresholds, and so does the loop of each thread. */
-    private static final List<Flag> THRESHOLD_FLAGS = List.of(
-            new Flag("Tier3InvocationThreshold", 200, 60),
-            new Flag("Tier3MinInvocationThreshold", 100, 30),
+    /** In a warm-up, a method that runs once for each sweep reaches these. */
+    private static final List<Flag> C1_THRESHOLD_FLAGS =
+            List.of(new Flag("Tier3InvocationThreshold", 200, 60), new Flag("Tier3MinInvocationThreshold", 100, 30));
+
+    /** In a full warm-up, a method that runs once for each query reaches these, and so does the loop of each thread. */
+    private static final List<Flag> C2_THRESHOLD_FLAGS = List.of(
             new Flag("Tier3BackEdgeThreshold", 60_000, 1_000),
             new Flag("Tier4InvocationThreshold", 1_000, 180),
             new Flag("Tier4MinInvocationThreshold", 200, 60),
@@ -66,12 +68,19 @@ final class CompilerPacer {
     /** Sends methods to C2 after few calls. */
     static void profileForWarmUp() {
         setFlags(DELAY_FLAGS, Flag::warmUpValue);
-        setFlags(THRESHOLD_FLAGS, Flag::warmUpValue);
+        setFlags(C2_THRESHOLD_FLAGS, Flag::warmUpValue);
+        lowerC1Thresholds();
+    }
+
+    /** Sends methods to C1 after few calls. */
+    static void lowerC1Thresholds() {
+        setFlags(C1_THRESHOLD_FLAGS, Flag::warmUpValue);
     }
 
     /** With those of the warm-up, every node would compile the code of a rare event, such as a new epoch, twice and at the same time. */
     static void restoreThresholds() {
-        setFlags(THRESHOLD_FLAGS, Flag::pausedValue);
+        setFlags(C1_THRESHOLD_FLAGS, Flag::pausedValue);
+        setFlags(C2_THRESHOLD_FLAGS, Flag::pausedValue);
     }
 
     private static void setFlags(List<Flag> flags, ToLongFunction<Flag> getValue) {

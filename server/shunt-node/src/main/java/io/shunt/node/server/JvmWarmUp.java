@@ -37,7 +37,9 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
     /** Runs a few rounds with C1 alone, and leaves C2's work to the {@link CompilerPacer}. */
     void runQuickRounds() throws IOException, InterruptedException {
         NodeClasses.initializeClasses();
+        CompilerPacer.lowerC1Thresholds();
         finishRounds(runQueries(Math.min(ROUND_COUNT, MAX_QUICK_ROUND_COUNT)));
+        CompilerPacer.restoreThresholds();
         startInBackground(CompilerPacer::paceProfiling);
     }
 
