@@ -99,10 +99,10 @@ public final class LoadMeter {
         return ownLoad;
     }
 
-    /** Returns the share of the time in which the event loop has had work. It includes waits for a core, but no idle stall. */
+    /** Returns the share of the time that the event loop needs for its queries. It includes waits for a core, but no idle stall. */
     public double getBusyShare(long nowNanos) {
         sampleLoad(nowNanos);
-        return busyShare;
+        return busyShare - elasticLoad;
     }
 
     private void sampleLoad(long nowNanos) {
