@@ -22,6 +22,9 @@ final class CoordinatorLink {
     /** A slow worker makes a few screens of any coordinator lose to their hedges. */
     private static final int MAX_LOST_RACE_COUNT = 4;
 
+    /** A full loop sheds queries long before its delay reaches this. */
+    private static final long FULL_SILENCE_NANOS = 2 * Timing.MIN_SILENCE_NANOS;
+
     enum Connection {
         /** No call has needed it yet. */
         UNOPENED,
@@ -48,7 +51,7 @@ final class CoordinatorLink {
     private long pingedAtNanos;
     private long openedAtNanos;
 
-    /** The newest {@code CoordinatorStatus.peer_load} on any link of a client. */
+    /** The newest {@code CoordinatorStatus.peer_load} on any link of a client. It is 0 if unknown. */
     static final class PeerLoad {
         private double load;
         private long reportedAtNanos;
@@ -126,8 +129,10 @@ final class CoordinatorLink {
         connection = Connection.CONNECTED;
         status = newStatus;
         statusNanos = nowNanos;
-        peerLoad.load = newStatus.getPeerLoad();
-        peerLoad.reportedAtNanos = nowNanos;
+        if (newStatus.getPeerLoad() > 0) {
+            peerLoad.load = newStatus.getPeerLoad();
+            peerLoad.reportedAtNanos = nowNanos;
+        }
         refusal = null;
         if (delayNanos <= MAX_JITTER_NANOS) {
             silent &= nowNanos < avoidedUntilNanos;
@@ -189,11 +194,13 @@ final class CoordinatorLink {
         }
     }
 
-    /** Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. A full
-     * one gets longer, because its delay explains a short silence, and diverted screens would overload its substitute too. */
+    /**
+     * Avoids the coordinator until its next prompt message, unless it has sent one since {@code sinceNanos}. A full one
+     * gets longer, because its delay explains a short silence, and diverted screens would overload its substitute too.
+     */
     void markSilentIfUnheardSince(long sinceNanos, long nowNanos) {
         silent |= heardAtNanos < sinceNanos
-                && (hasSpareCapacity(nowNanos) || nowNanos - statusNanos > Timing.MIN_BACKOFF_NANOS);
+                && (hasSpareCapacity(nowNanos) || nowNanos - statusNanos > FULL_SILENCE_NANOS);
     }
 
     Penalty getPenalty() {
@@ -211,6 +218,20 @@ final class CoordinatorLink {
                 : Penalty.NONE;
     }
 
+    /** Returns the penalty for a call of {@code station}. */
+    Penalty getPenalty(String station) {
+        return getPenalty()
+                .combine(
+                        CoordinatorRouting.isDeferred(station, status.getDeferredShare())
+                                ? Penalty.STARTING
+                                : Penalty.NONE);
+    }
+
+    /** Returns whether the coordinator has restarted, and may leave calls to its substitutes. */
+    boolean isStarting() {
+        return status.getDeferredShare() > 0;
+    }
+
     boolean isWritable() {
         return connection == Connection.CONNECTED && peer.isWritable();
     }
@@ -219,9 +240,24 @@ final class CoordinatorLink {
         return silent;
     }
 
-    /** Without a recent report, a coordinator is assumed to be as busy as most. */
+    /** Returns the present load. Without a recent report, a coordinator is assumed to be as busy as most. */
     double estimateLoad(long nowNanos) {
-        return nowNanos - statusNanos < MAX_SILENCE_NANOS ? status.getLoad() : peerLoad.getLoad(nowNanos);
+        if (nowNanos - statusNanos >= MAX_SILENCE_NANOS) {
+            return peerLoad.getLoad(nowNanos);
+        }
+        return status.hasOwnLoad() ? status.getOwnLoad() : status.getLoad();
+    }
+
+    /** Returns whether the coordinator has had spare capacity for seconds, which the first attempts of a group need. */
+    boolean canTakeGroup(long nowNanos) {
+        return hasSpareCapacity(nowNanos)
+                && (nowNanos - statusNanos >= MAX_SILENCE_NANOS
+                        || CoordinatorRouting.hasSpareCapacity(status.getLoad()));
+    }
+
+    /** Returns whether a ping has waited for longer than a healthy coordinator needs. */
+    boolean isPingOverdue(long nowNanos) {
+        return heardAtNanos < pingedAtNanos && nowNanos - pingedAtNanos > MAX_JITTER_NANOS;
     }
 
     boolean hasSpareCapacity(long nowNanos) {
@@ -231,6 +267,12 @@ final class CoordinatorLink {
     /** Returns whether this coordinator is full while most are not busy. */
     boolean isOverloadLocal(long nowNanos) {
         return !hasSpareCapacity(nowNanos) && peerLoad.getLoad(nowNanos) < CoordinatorRouting.BUSY_LOAD;
+    }
+
+    /** Returns whether most coordinators are known not to be busy. That report lags by up to a second. */
+    boolean hasCalmPeers(long nowNanos) {
+        double load = peerLoad.getLoad(nowNanos);
+        return load > 0 && load < CoordinatorRouting.BUSY_LOAD;
     }
 
     /** Returns whether this coordinator should get a copy of a call that {@code other} is late with, or has refused. */
@@ -245,7 +287,7 @@ final class CoordinatorLink {
 
     /** A coordinator that has lost all its requests sends no reports, so only a ping reveals its recovery. */
     void onSkipped(long nowNanos) {
-        if (connection != Connection.UNOPENED && getPenalty() != Penalty.NONE) {
+        if (connection != Connection.UNOPENED && (getPenalty() != Penalty.NONE || isStarting())) {
             refreshStatus(Timing.MIN_BACKOFF_NANOS, nowNanos);
         }
     }

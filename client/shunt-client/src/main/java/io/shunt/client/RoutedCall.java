@@ -331,12 +331,29 @@ abstract class RoutedCall<T> extends Call<T> {
         if (link == null
                 || (reason != AttemptReason.UNAVAILABLE
                         && !link.canRelieve(attempts.getLast().getLink(), nanoTime()))
-                || (request.hasScreen()
-                        && !context.tryAcquireRetry(attempts.getLast().getLink().isSilent()))) {
+                || (request.hasScreen() && !tryAcquireRetry(attempts.getLast().getLink()))) {
             return false;
         }
         send(link, reason);
         return true;
+    }
+
+    /** One silent coordinator in a cluster with headroom is no sign of an overload, so leaving it needs no budget. */
+    private boolean tryAcquireRetry(CoordinatorLink link) {
+        return (link.isSilent() && hasHeadroom(link)) || context.tryAcquireRetry(link.isSilent() || isUrgent(link));
+    }
+
+    /** Returns whether a later copy would probably miss the deadline, while the cluster has capacity for one now. */
+    private boolean isUrgent(CoordinatorLink link) {
+        return nanoTime() - deadline.startNanos() >= deadline.getTimeoutNanos() / 2 && hasHeadroom(link);
+    }
+
+    /** Returns whether most coordinators are calm, and recent screens show that their workers keep up too. */
+    private boolean hasHeadroom(CoordinatorLink link) {
+        double latencyNanos = context.getScreenLatencyNanos();
+        return link.hasCalmPeers(nanoTime())
+                && latencyNanos > 0
+                && latencyNanos < MAX_HEDGE_DELAY_SHARE * deadline.getTimeoutNanos();
     }
 
     /** Sends the request to the coordinator of its last attempt again, unless that has fallen silent. */
@@ -437,16 +454,20 @@ abstract class RoutedCall<T> extends Call<T> {
                 return;
             }
             markSilentLinks();
-            if (isSmallScreen() && !mayHedgeSmallScreen(link)) {
+            if (!isSmallScreen()) {
+                if (!tryHedge()) {
+                    scheduleHedge();
+                }
+            } else if (!mayHedgeSmallScreen(link)) {
                 awaitHedge(nanoTime() + MAX_JITTER_NANOS / 2, /* canPostpone= */ true);
             } else if (!tryHedge()) {
-                scheduleHedge();
+                awaitHedge(nanoTime() + Math.max(MAX_JITTER_NANOS, hedgeDelayNanos / 4), /* canPostpone= */ true);
             }
         });
     }
 
     private boolean mayHedgeSmallScreen(CoordinatorLink link) {
-        if (countRunningAttempts() == 1 && !link.tryAcquireHedge(attempts.getLast())) {
+        if (countRunningAttempts() == 1 && !isUrgent(link) && !link.tryAcquireHedge(attempts.getLast())) {
             return false;
         }
         CoordinatorLink target = context.getCoordinators().select(this);

@@ -1,6 +1,7 @@
 package io.shunt.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.shunt.protocol.Assignment;
 import io.shunt.protocol.CoordinatorRouting;
@@ -39,6 +40,7 @@ final class Router {
     private Map<String, CoordinatorLink> linkByLoopId = Map.of();
     private List<CoordinatorLink> seedLinks = List.of();
     private int lastGroupId;
+    private String lastStation = "";
 
     /** {@code links} start with the group's homes, and end with the seeds. */
     private record Route(List<CoordinatorLink> links, int homeCount) {}
@@ -117,7 +119,9 @@ final class Router {
         }
         long nowNanos = loop.nanoTime();
         int index = CoordinatorRouting.selectIndex(
-                links, link -> computePenalty(call, link, nowNanos), link -> link.hasSpareCapacity(nowNanos));
+                links,
+                link -> computePenalty(call, link, nowNanos),
+                link -> call.getAttempts().isEmpty() ? link.canTakeGroup(nowNanos) : link.hasSpareCapacity(nowNanos));
         if (index != 0) {
             openLeadingLinks(route);
         }
@@ -130,6 +134,7 @@ final class Router {
 
     /** A call without a known station takes the route of the last one, whose coordinators the client has heard from lately. */
     private Route getRoute(@Nullable String station) {
+        lastStation = requireNonNullElse(station, lastStation);
         lastGroupId = groupIdByStation.getOrDefault(station, lastGroupId);
         Route route = routeByGroupId.get(lastGroupId);
         if (route == null) {
@@ -149,8 +154,8 @@ final class Router {
                 isAssigned ? assignment.listHomes(groupId).size() : 1);
     }
 
-    private static Penalty computePenalty(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
-        Penalty penalty = call.canUseLink(link) ? link.getPenalty() : Penalty.EXCLUDED;
+    private Penalty computePenalty(RoutedCall<?> call, CoordinatorLink link, long nowNanos) {
+        Penalty penalty = call.canUseLink(link) ? link.getPenalty(lastStation) : Penalty.EXCLUDED;
         for (Attempt attempt : call.getAttempts()) {
             if (attempt.getLink().equals(link)) {
                 penalty = penalty.combine(attempt.isRunning() ? Penalty.EXCLUDED : Penalty.FAILED);
@@ -158,8 +163,8 @@ final class Router {
                     && attempt.getLink().getNodeId().equals(link.getNodeId())) {
                 // The event loops of a coordinator pause together.
                 penalty = penalty.combine(Penalty.SILENT);
-            } else if (attempt.getLink().isSilent() && link.isOverloadLocal(nowNanos)) {
-                // It would get no copy, and a later candidate may.
+            } else if (link.isOverloadLocal(nowNanos) || link.isPingOverdue(nowNanos)) {
+                // A later candidate probably has spare capacity.
                 penalty = penalty.combine(Penalty.STALLING);
             } else if (attempt.getLink().sharesRackWith(link)) {
                 penalty = penalty.combine(Penalty.FAILED_RACK);

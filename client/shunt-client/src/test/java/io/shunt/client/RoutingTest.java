@@ -7,6 +7,7 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.GroupMove;
 import io.shunt.protocol.wire.GroupMoves;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -218,6 +219,32 @@ class RoutingTest {
         cluster.runScreens(300, index -> index % 6);
 
         assertThat(cluster.get(5).exchanges).hasSize(50);
+    }
+
+    @Test
+    void returnsTheStationsOfARestartedHomeOneByOne() {
+        List<Integer> stationCounts = new ArrayList<>();
+        for (float share : new float[] {1, 0.75f, 0.5f, 0.25f, 0}) {
+            cluster.get(0).deferredShare = share;
+            cluster.runScreens(300, index -> 6 * (index % 4));
+            cluster.get(0).exchanges.clear();
+            cluster.runScreens(40, index -> 6 * (index % 4));
+            stationCounts.add(cluster.get(0).exchanges.size() / 10);
+            assertThat(cluster.get(0).exchanges.size() % 10).isZero();
+        }
+
+        assertThat(stationCounts).isSorted().startsWith(0).endsWith(4).containsAnyOf(1, 2, 3);
+    }
+
+    @Test
+    void passesOverManyRestartedCoordinatorsUnlessTheOnlyWarmOneIsFull() {
+        cluster.coordinators.subList(0, 5).forEach(coordinator -> coordinator.deferredShare = 1);
+        cluster.runScreens(60, index -> index % 6);
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(5));
+
+        cluster.get(5).baseLoad = 1;
+        cluster.runScreens(10, _ -> 0);
+        assertThat(listCoordinatorsOfScreens()).containsOnly(cluster.get(0));
     }
 
     @Test

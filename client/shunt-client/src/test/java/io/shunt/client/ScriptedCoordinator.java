@@ -39,6 +39,11 @@ final class ScriptedCoordinator implements Component {
     float loadPerRequest;
 
     float baseLoad;
+
+    /** An earlier load, which the status still remembers. */
+    float peakLoad;
+
+    float deferredShare;
     int pingCount;
 
     private final TestCluster cluster;
@@ -174,7 +179,9 @@ final class ScriptedCoordinator implements Component {
         void send(ClientMessage.Builder message) {
             message.setStatus(CoordinatorStatus.newBuilder()
                     .setDraining(!acceptingQueries)
-                    .setLoad(computeLoad())
+                    .setLoad(Math.max(peakLoad, computeLoad()))
+                    .setOwnLoad(computeLoad())
+                    .setDeferredShare(deferredShare)
                     .setPeerLoad(cluster.peerLoad)
                     .setMovesVersion(cluster.moves.getVersion())
                     .setTopologyEpoch(cluster.topology.getEpoch()));

@@ -1,6 +1,7 @@
 package io.shunt.protocol;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -35,6 +36,8 @@ public final class CoordinatorRouting {
         NONE,
         /** Another loop of its rack has failed the same call, and racks fail together. */
         FAILED_RACK,
+        /** It has restarted, and still {@linkplain #isDeferred defers} the station. */
+        STARTING,
         STALLING,
         /** It has failed the same call. */
         FAILED,
@@ -60,9 +63,14 @@ public final class CoordinatorRouting {
         return load < FULL_LOAD;
     }
 
+    /** All callers defer the same stations, so a station's screens and sweeps still share one loop's results. */
+    public static boolean isDeferred(String station, double deferredShare) {
+        return deferredShare > 0 && new SplittableRandom(station.hashCode()).nextDouble() < deferredShare;
+    }
+
     /**
-     * Returns the index of the first candidate with the mildest penalty, or -1 if all are excluded. Behind a stalling
-     * candidate, one without spare capacity counts as stalling too, so nothing is diverted when all are overloaded.
+     * Returns the index of the first candidate with the mildest penalty, or -1 if all are excluded. A starting or stalling
+     * candidate yields only to one with spare capacity, so nothing is diverted when all are overloaded.
      */
     public static <T> int selectIndex(
             List<T> candidates, Function<T, Penalty> getPenalty, Predicate<T> hasSpareCapacity) {
@@ -73,9 +81,10 @@ public final class CoordinatorRouting {
                 index < candidates.size() && bestPenalty != Penalty.NONE && liveCount < MAX_LIVE_CANDIDATE_COUNT;
                 index++) {
             Penalty penalty = getPenalty.apply(candidates.get(index));
-            liveCount += penalty.isMilderThan(Penalty.FAILED) ? 1 : 0;
+            liveCount += penalty.isMilderThan(Penalty.FAILED) && penalty != Penalty.STARTING ? 1 : 0;
+            boolean needsSpareCapacity = bestPenalty == Penalty.STARTING || bestPenalty == Penalty.STALLING;
             if (penalty.isMilderThan(bestPenalty)
-                    && (bestPenalty != Penalty.STALLING || hasSpareCapacity.test(candidates.get(index)))) {
+                    && (!needsSpareCapacity || hasSpareCapacity.test(candidates.get(index)))) {
                 bestIndex = index;
                 bestPenalty = penalty;
             }

@@ -33,6 +33,7 @@ import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.OverloadController;
 import io.shunt.query.admission.PinRounds;
 import io.shunt.query.assignment.AssignmentTracker;
+import io.shunt.query.assignment.SlowStart;
 import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
 import io.shunt.query.cost.Optimizer;
@@ -88,6 +89,7 @@ public final class QueryEngine implements Component {
     private final PipelineFactory screens;
     private final PipelineFactory sweeps;
     private final AssignmentTracker assignments;
+    private final SlowStart slowStart = new SlowStart();
     private final PartRouter router;
     private final PartRegistry parts;
     private final PinRounds pins;
@@ -413,11 +415,13 @@ public final class QueryEngine implements Component {
             double unusableShare = model.getJoinPool().getUnusableShare();
             loadMeter.setExternalLoad(Math.max(pinLoad, 2 * unusableShare * unusableShare));
             Member member = getTopology().findMember(context.nodeId());
+            double minLoad = overload.isShedding(nowNanos) ? CoordinatorRouting.OVERLOAD : 0;
             status = CoordinatorStatus.newBuilder()
-                    .setLoad((float) Math.max(
-                            loadMeter.getLoad(nowNanos),
-                            overload.isShedding(nowNanos) ? CoordinatorRouting.OVERLOAD : 0))
+                    .setLoad((float) Math.max(minLoad, loadMeter.getLoad(nowNanos)))
+                    .setOwnLoad((float) Math.max(minLoad, loadMeter.getOwnLoad(nowNanos)))
                     .setPeerLoad(assignments.getPeerLoad())
+                    .setDeferredShare((float)
+                            slowStart.updateDeferredShare(pins.findNewestPin(), loadMeter.getLoad(nowNanos), nowNanos))
                     .setDraining(draining
                             || !hasPinned()
                             || queries.getDecisionRecorder().isOverloaded()
@@ -439,8 +443,9 @@ public final class QueryEngine implements Component {
         return LoadReport.newBuilder()
                 .setLoad((float) loadMeter.getOwnLoad(loop.nanoTime()))
                 .setScreenDelayShare(isBusy ? (float) delayShare : 0)
-                .setIsUnavailable(
-                        getStatus().getDraining() || getStatus().getLoad() > CoordinatorRouting.STALLING_LOAD);
+                .setIsUnavailable(getStatus().getDraining()
+                        || getStatus().getDeferredShare() > 0
+                        || getStatus().getLoad() > CoordinatorRouting.STALLING_LOAD);
     }
 
     /** Tells callers to prefer other coordinators. */

@@ -143,6 +143,16 @@ class HomeCoordinatorTest {
                 .isLessThan(40);
     }
 
+    @Test
+    void restartedCoordinatorRegainsItsStationsWithoutLosingReuse() {
+        Report report = simulate(Map.of(), /* reuseCacheMib= */ 16, Map.of("duration_s", "6", "faults", """
+                [{"kind": "kill", "target": {"role": "coordinator", "count": 1}, "at_s": 0, "restart_after_s": 0.5,
+                  "disk": "keep"}]"""));
+
+        assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
+        assertThat(report.reuse().verdictHitRate()).isGreaterThan(0.7);
+    }
+
     private static Report simulate(Map<String, String> tuning, double reuseCacheMib, Map<String, String> overrides) {
         var scenario = new Scenario(
                 WorkloadParser.parse(WORKLOAD, overrides),

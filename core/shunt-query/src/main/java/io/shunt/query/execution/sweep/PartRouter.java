@@ -51,8 +51,10 @@ public final class PartRouter {
         List<Member> homes = assignment.listHomes(group.getId());
         NodeModel home = getNode(
                 homes.get(homes.size() == 1 ? 0 : group.getStationsList().indexOf(station) % homes.size()));
-        boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos || isDraining(home, nowNanos);
-        return (isLost ? selectNode(home, group, List.of(), nowNanos) : home).getId();
+        boolean isLost = home.getFailedNanos(nowNanos) > timeoutNanos
+                || isDraining(home, nowNanos)
+                || defersStation(home, station, nowNanos);
+        return (isLost ? selectNode(home, station, List.of(), nowNanos) : home).getId();
     }
 
     /** Returns whether {@code node} is full while most loops are not busy, so that moving its work overloads no other. */
@@ -66,14 +68,15 @@ public final class PartRouter {
 
     NodeModel selectCoordinator(PlanNode.Exchange.Part part, List<PartTask> earlierTasks, long nowNanos) {
         NodeModel home = tasks.getHealth().findNode(part.homeId());
-        if (home != null && computePenalty(home, earlierTasks, nowNanos) == Penalty.NONE) {
+        String station = part.stations().getFirst();
+        if (home != null && computePenalty(home, station, earlierTasks, nowNanos) == Penalty.NONE) {
             return home;
         }
-        return selectNode(home, getTopology().requireGroup(part.stations().getFirst()), earlierTasks, nowNanos);
+        return selectNode(home, station, earlierTasks, nowNanos);
     }
 
-    private NodeModel selectNode(
-            @Nullable NodeModel home, ReplicaGroup group, List<PartTask> earlierTasks, long nowNanos) {
+    private NodeModel selectNode(@Nullable NodeModel home, String station, List<PartTask> earlierTasks, long nowNanos) {
+        ReplicaGroup group = getTopology().requireGroup(station);
         List<Member> loops = new ArrayList<>(assignments.getAssignment().listLoops(group.getId()));
         if (home != null) {
             loops.removeIf(member -> member.getId().equals(home.getId()));
@@ -81,7 +84,7 @@ public final class PartRouter {
         }
         int index = CoordinatorRouting.selectIndex(
                 loops,
-                member -> computePenalty(getNode(member), earlierTasks, nowNanos),
+                member -> computePenalty(getNode(member), station, earlierTasks, nowNanos),
                 member -> CoordinatorRouting.hasSpareCapacity(
                         getNode(member).getLoad().getUtilization()));
         NodeModel selected = getNode(loops.get(index));
@@ -102,7 +105,12 @@ public final class PartRouter {
                         && nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS);
     }
 
-    private Penalty computePenalty(NodeModel node, List<PartTask> earlierTasks, long nowNanos) {
+    private static boolean defersStation(NodeModel node, String station, long nowNanos) {
+        return nowNanos - node.getReportedAtNanos() < NodeModel.FAULT_MEMORY_NANOS
+                && CoordinatorRouting.isDeferred(station, node.getLoad().getDeferredShare());
+    }
+
+    private Penalty computePenalty(NodeModel node, String station, List<PartTask> earlierTasks, long nowNanos) {
         Penalty penalty = Penalty.NONE;
         if (node.isSuspect()) {
             penalty = Penalty.SILENT;
@@ -111,6 +119,8 @@ public final class PartRouter {
         } else if (node.isFailed() || (!earlierTasks.isEmpty() && isOverloadLocal(node))) {
             // A full loop would get no copy, and a later candidate may.
             penalty = Penalty.STALLING;
+        } else if (defersStation(node, station, nowNanos)) {
+            penalty = Penalty.STARTING;
         } else if (!earlierTasks.isEmpty() && tasks.getHealth().hasUnansweredProbe(node)) {
             // Its own part may be late too.
             penalty = Penalty.FAILED_RACK;

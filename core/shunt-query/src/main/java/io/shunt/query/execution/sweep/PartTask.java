@@ -64,6 +64,7 @@ public final class PartTask extends RemoteTask {
         return WorkerLoad.newBuilder()
                 .setUtilization(status.getLoad())
                 .setDraining(status.getDraining())
+                .setDeferredShare(status.getDeferredShare())
                 .build();
     }
 

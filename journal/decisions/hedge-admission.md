@@ -1,0 +1,50 @@
+# Which late screens get a copy
+
+## Problem
+
+On the fleet at the brief's load, 0.5.0 missed 33 of 3.0 million screens. 17 of the 22 sampled misses ended with "was silent, after attempt_count=1": the client had waited 150 to 270 ms for one coordinator, and had never sent a copy,
+although the machines were 72% idle. The limit is no miss, because a copy after 50 ms needs 31 ms.
+
+A log of each missed call's decisions in the simulator showed the cause. `CoordinatorStatus.load` remembers a peak for seconds, which keeps whole groups from returning too early. The client used it for copies too.
+After one stall, a loop at a load of 0.3 reported over 0.9 for a second or two. As a home, it then counted as silent only after 250 ms. As a substitute, it got no copy.
+
+## Method
+
+Simulated, with `--costs fleet`, a round trip of 3 ms, 8 coordinators, 32 clients, 3,200 scans/s and three seeds of 25 s, which is 119,970 screens. Cells are missed screens. Misses come in clumps, so a factor of two means little.
+
+| Workload | Coordinators |
+| --- | --- |
+| Stalls | Half a core. Paused 8% of the time for 50 to 600 ms, and 12% for 4 to 60 ms. One rack is delayed by 50 to 200 ms for 2 s in each 5 s |
+| Busy | 0.23 core. Paused 2% of the time for 50 to 600 ms. About 8% of the sweeps are shed |
+| Full | 0.16 core. Paused 1% of the time. Two thirds of the sweeps are shed |
+
+## Options
+
+| Option | Stalls | Busy | Full |
+| --- | --- | --- | --- |
+| 0.5.0 | 60 | 734 | 3,418 |
+| Any copy is allowed while the balancer's median load is below 0.65 | 0 | 1,405 | 4,589 |
+| The same, and a full loop is silent after 60 ms | | 1,214 | 6,375 |
+| Copies follow the present load (`own_load`), with the small changes below | | 123 | 757 |
+| **The same, and a full loop is silent after 60 ms** | **0** | **28; 39** | **309; 478** |
+| After 30 ms | | 361 | |
+| 60 ms, and a silent loop's copies may go to a full one | | 111 | |
+| 250 ms, and groups follow the present load too | | 118 | |
+| 250 ms, and a busy loop's copies go to one below 0.65 instead of 0.45 | | 297 | |
+| 60 ms, and a sweep that a full root refuses is retried among calm peers | | 77, and 96 sweeps against 78 | 463 |
+
+The second figures are of the final code, which also requires a low recent latency before it lifts a limit.
+
+**Wrong guess: that the median load shows whether copies are affordable.** It is up to a second old. When one pause tipped two loops over, clients sent each screen to four loops until the next poll. Only the target's own fresh report stops that.
+
+These were not measured by themselves, and each has a case in `HedgeAdmissionTest`:
+
+- A substitute whose ping is unanswered after 15 ms is passed over. Before, the other screens waited until the first copy had timed out there.
+- A denied copy is tried again after a quarter of the hedge delay instead of the whole.
+- With headroom, leaving a silent loop needs no budget. Clients whose home stalls often had spent theirs on stalls that ended just before the copy's answer.
+- With headroom, a screen in the second half of its timeout does not wait for another one's copy.
+
+## Costs
+
+Five bytes in each reply. The work ratio was 0.840 and 0.839 in *stalls*, and 0.555 and 0.592 in *full*, where more queries are answered.
+A client of 0.5.0 ignores the field, and a coordinator of 0.5.0 lacks it, so its peak load applies.
