@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request of the application, from submission until its future completes. It owns the future and enforces the
- * deadline. After construction only the event loop calls it.
+ * deadline. After construction only the event loop calls it, and the {@link DeadlineWatchdog}.
  */
 abstract class Call<T> {
     final CallContext context;
@@ -120,17 +120,29 @@ abstract class Call<T> {
      */
     final void succeed(T result) {
         finish();
-        // No work may come between this reading of the clock and the completion.
-        if (hasSentWrite() || nanoTime() <= deadline.endNanos()) {
-            future.complete(result);
-        } else {
-            expire();
-        }
+        context.runApplicationCode(() -> {
+            // No work may come between this reading of the clock and the completion.
+            if (hasSentWrite() || nanoTime() <= deadline.endNanos()) {
+                future.complete(result);
+            } else {
+                expire();
+            }
+        });
     }
 
     final void fail(Failure failure) {
         finish();
-        future.completeExceptionally(Failures.toException(failure));
+        failFuture(failure);
+    }
+
+    /** Times out a query from another thread than the event loop's. */
+    final void expireConcurrently() {
+        context.getLoop().execute(this::finish);
+        failFuture(Failures.create(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout(Deadline.BUSY_THREAD)));
+    }
+
+    private void failFuture(Failure failure) {
+        context.runApplicationCode(() -> future.completeExceptionally(Failures.toException(failure)));
     }
 
     /** Fails a call whose request may still take effect. */
@@ -142,6 +154,7 @@ abstract class Call<T> {
     }
 
     final void expire() {
+        context.unwatchCall(this);
         Failure cause = findTimeoutCause();
         failWithUnknownOutcome(
                 cause != null

@@ -30,6 +30,8 @@ final class CallContext {
 
     private final EventLoop loop;
     private final @Nullable VersionSequencer sequencer;
+    private final @Nullable DeadlineWatchdog watchdog;
+    private final Object applicationLock = new Object();
     private final Coordinators coordinators;
     private final Map<Long, Attempt> attemptById = new HashMap<>();
     private final Set<Call<?>> activeCalls = new LinkedHashSet<>();
@@ -59,10 +61,12 @@ final class CallContext {
             EventLoop loop,
             Metrics metrics,
             @Nullable VersionSequencer sequencer,
+            @Nullable DeadlineWatchdog watchdog,
             long maxHeapBytes,
             Function<CallContext, Coordinators> coordinatorsFactory) {
         this.loop = loop;
         this.sequencer = sequencer;
+        this.watchdog = watchdog;
         bufferLimitBytes = maxHeapBytes / 4;
         for (AttemptReason reason : AttemptReason.values()) {
             String label = reason.name().toLowerCase(Locale.ROOT);
@@ -100,12 +104,37 @@ final class CallContext {
         return activeCallCount;
     }
 
+    /** Runs {@code task}, which completes a future or is the application's own. Two such tasks never overlap. */
+    void runApplicationCode(Runnable task) {
+        synchronized (applicationLock) {
+            task.run();
+        }
+    }
+
+    boolean isInApplicationCode() {
+        return Thread.holdsLock(applicationLock);
+    }
+
+    /** Any thread may call it. */
+    void watchCall(QueryCall<?> call) {
+        if (watchdog != null) {
+            watchdog.addCall(call);
+        }
+    }
+
+    void unwatchCall(Call<?> call) {
+        if (watchdog != null) {
+            watchdog.removeCall(call);
+        }
+    }
+
     void addCall(Call<?> call) {
         activeCalls.add(call);
         activeCallCount = activeCalls.size();
     }
 
     void removeCall(Call<?> call) {
+        unwatchCall(call);
         activeCalls.remove(call);
         waitingCalls.remove(call);
         refusedStores.remove(call);

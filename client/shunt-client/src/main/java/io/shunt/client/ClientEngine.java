@@ -41,7 +41,7 @@ public final class ClientEngine implements Component {
     /** A backlog starts in parts, with a flush and a poll for replies between them. */
     static final int MAX_BATCH_SIZE = 256;
 
-    private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final CallContext context;
     private final Coordinators coordinators;
@@ -67,16 +67,22 @@ public final class ClientEngine implements Component {
     /** Creates an engine that discovers coordinators from {@code seedAddresses}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
-        return createForCluster(loop, network, metrics, seedAddresses, MAX_HEAP_BYTES);
+        return createForCluster(loop, network, metrics, seedAddresses, null, MAX_HEAP_BYTES);
     }
 
     static ClientEngine createForCluster(
-            EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses, long maxHeapBytes) {
+            EventLoop loop,
+            Network network,
+            Metrics metrics,
+            List<String> seedAddresses,
+            @Nullable DeadlineWatchdog watchdog,
+            long maxHeapBytes) {
         return new ClientEngine(
                 new CallContext(
                         loop,
                         metrics,
                         new VersionSequencer(loop),
+                        watchdog,
                         maxHeapBytes,
                         context -> new CoordinatorPool(context, network, List.copyOf(seedAddresses))),
                 metrics,
@@ -89,7 +95,7 @@ public final class ClientEngine implements Component {
      */
     public static ClientEngine createForLocalCoordinator(EventLoop loop, Metrics metrics, Peer coordinator) {
         return new ClientEngine(
-                new CallContext(loop, metrics, null, MAX_HEAP_BYTES, _ -> new LocalCoordinator(coordinator)),
+                new CallContext(loop, metrics, null, null, MAX_HEAP_BYTES, _ -> new LocalCoordinator(coordinator)),
                 metrics,
                 0);
     }
@@ -100,6 +106,7 @@ public final class ClientEngine implements Component {
                 new CallContext(
                         loop,
                         metrics,
+                        null,
                         null,
                         MAX_HEAP_BYTES,
                         context -> new CoordinatorPool(context, network, List.of())),
@@ -142,7 +149,11 @@ public final class ClientEngine implements Component {
     }
 
     Executor getExecutor() {
-        return context.getLoop()::execute;
+        return task -> context.getLoop().execute(() -> context.runApplicationCode(task));
+    }
+
+    boolean isInApplicationCode() {
+        return context.isInApplicationCode();
     }
 
     Metrics getMetrics() {
@@ -172,6 +183,9 @@ public final class ClientEngine implements Component {
         if (submittedCallCount.get() + context.getActiveCallCount() >= MAX_PENDING_CALL_COUNT) {
             return CompletableFuture.failedFuture(new ShuntException(
                     ErrorCode.OVERLOADED, "cause=client: the client has pending_call_count=" + MAX_PENDING_CALL_COUNT));
+        }
+        if (call instanceof QueryCall<?> query) {
+            context.watchCall(query);
         }
         submittedCallCount.incrementAndGet();
         submittedCalls.add(call);

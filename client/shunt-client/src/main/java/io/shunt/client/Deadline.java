@@ -7,6 +7,7 @@ import java.time.Duration;
 /** The time span of one call, on the event loop's clock. */
 record Deadline(long startNanos, long endNanos) {
     static final String CLIENT_DELAY = "cause=client: the call waited in this client";
+    static final String BUSY_THREAD = "cause=client: the client's thread was busy";
 
     private static final long MAX_TIMEOUT_NANOS = Duration.ofDays(1).toNanos();
 

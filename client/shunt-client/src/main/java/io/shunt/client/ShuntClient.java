@@ -50,8 +50,9 @@ import org.jspecify.annotations.Nullable;
  * An asynchronous, thread-safe client of a Shunt cluster. One instance serves a whole process.
  *
  * <p>Every future completes by its deadline, with a complete answer or a {@link ShuntException}. Cancelling a future
- * ends its work, although a write that was already sent may still take effect. Futures complete on the client's event
- * loop, so a dependent action must not block. No query or read of the active rules delivers a rule version below one that
+ * ends its work, although a write that was already sent may still take effect. Futures complete one at a time,
+ * so a dependent action must not block. It runs on the client's event loop, or on a second thread if that loop is too busy
+ * to time a query out. No query or read of the active rules delivers a rule version below one that
  * any call has delivered, except a recall that {@linkplain RecallRequest#allowsOlderVersion opts out}.
  *
  * <p>The client moves requests away from a coordinator that is silent, slow or unavailable. Each request is sent and
@@ -120,19 +121,35 @@ public final class ShuntClient implements AutoCloseable {
         CodecPreloader.startPreloading();
         Metrics metrics = new Metrics();
         NettyEventLoop loop = new NettyEventLoop("shunt-client", metrics);
+        NettyEventLoop watchdogLoop = new NettyEventLoop("shunt-client-watchdog", new Metrics());
+        Runnable closeLoops = () -> {
+            loop.close();
+            watchdogLoop.close();
+        };
         try {
             NettyNetwork network = NettyNetwork.createForClient(loop, metrics, token, caCertificate);
-            ClientEngine engine = ClientEngine.createForCluster(loop, network, metrics, seedAddresses);
+            ClientEngine engine = ClientEngine.createForCluster(
+                    loop,
+                    network,
+                    metrics,
+                    seedAddresses,
+                    new DeadlineWatchdog(watchdogLoop),
+                    ClientEngine.MAX_HEAP_BYTES);
             loop.execute(() -> {
                 network.addComponent(engine);
                 engine.start();
             });
             return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, () -> {
                 network.close();
-                loop.close();
+                if (engine.isInApplicationCode()) {
+                    // The other loop may be waiting for this action to end.
+                    Thread.ofPlatform().name("shunt-client-closer").daemon().start(closeLoops);
+                } else {
+                    closeLoops.run();
+                }
             });
         } catch (RuntimeException e) {
-            loop.close();
+            closeLoops.run();
             throw e;
         }
     }
@@ -373,7 +390,7 @@ public final class ShuntClient implements AutoCloseable {
         return wire;
     }
 
-    /** Returns the client's event loop, on which its futures complete. A task must not block. */
+    /** Returns the client's event loop. Its tasks overlap with no dependent action of a future, and must not block. */
     public Executor getExecutor() {
         return engine.getExecutor();
     }

@@ -42,7 +42,9 @@ final class SweepCall extends QueryCall<QueryResult> {
         partCoordinators = progress.getPartCoordinatorsList();
         super.onProgress(attempt, progress);
         if (progress.getReadRowCount() > 0) {
-            context.getLoop().execute(() -> progressListener.accept(progress.getReadRowCount()));
+            context.getLoop()
+                    .execute(() ->
+                            context.runApplicationCode(() -> progressListener.accept(progress.getReadRowCount())));
         }
     }
 

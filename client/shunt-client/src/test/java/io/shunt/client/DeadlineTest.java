@@ -13,7 +13,6 @@ import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultPage;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedEventLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -91,7 +90,6 @@ class DeadlineTest {
         assertThat(getErrorCode(second)).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
     }
 
-    /** Known issue: a timeout is as late as the client's only thread. See journal/bugs/late-responses.md. */
     @Test
     void expiresCallOnTimeWhileTheClientsThreadIsBusy() {
         cluster.setHandler(_ -> {});
@@ -100,11 +98,37 @@ class DeadlineTest {
         loop.execute(() -> loop.consumeCpu(MILLISECONDS.toNanos(200)));
         cluster.runFor(100);
 
-        KnownIssue.expectFailure(
-                "50 ms after its deadline",
-                () -> assertThat(future)
-                        .as("the future 50 ms after its deadline")
-                        .isDone());
+        assertThat(future).as("the future 50 ms after its deadline").isDone();
+        assertThat(future.exceptionNow()).hasMessageStartingWith("cause=client: the client's thread was busy");
+    }
+
+    @Test
+    void expiresEachQueryThatABusyThreadHasNotStartedAtItsOwnDeadline() {
+        loop.pause();
+        var sweep = cluster.sweep();
+        var screen = cluster.screen(0);
+
+        assertThat(cluster.waitFor(screen)).isEqualTo(150 + 20);
+        assertThat(cluster.waitFor(sweep)).isEqualTo(300 - 150);
+        loop.resume();
+        cluster.runFor(100);
+        assertThat(cluster.exchanges).isEmpty();
+    }
+
+    @Test
+    void namesTheCauseOfATimeoutAfterAPauseOfTheProcess() {
+        cluster.setHandler(_ -> {});
+        var future = cluster.screen(0);
+        cluster.runFor(100);
+        loop.pause();
+        cluster.watchdogNode.getLoop().pause();
+        cluster.runFor(500);
+        cluster.watchdogNode.getLoop().resume();
+        cluster.runFor(10);
+        loop.resume();
+
+        cluster.waitFor(future);
+        assertThat(future.exceptionNow()).hasMessageStartingWith("cause=silence");
     }
 
     @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.shunt.api.ClusterInfo;
 import io.shunt.api.ErrorCode;
+import io.shunt.api.ScreenRequest;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.Component;
@@ -83,6 +85,21 @@ class ShuntClientTest {
         }
 
         assertThat(future.exceptionNow()).hasMessage("cause=client: the client was closed");
+    }
+
+    @Test
+    void dependentActionCanCloseTheClient() {
+        ShuntClient client = ShuntClient.connect(seeds, "known");
+        var discovery = client.discover(TIMEOUT);
+        var request = new ScreenRequest(List.of(TestCluster.createScan(0)), Duration.ofMillis(100));
+
+        var closing = client.screen(request).handle((_, failure) -> {
+            client.close();
+            return failure;
+        });
+
+        assertThat(closing.join()).isInstanceOf(ShuntException.class);
+        assertThatThrownBy(discovery::join).hasRootCauseMessage("cause=client: the client was closed");
     }
 
     @Test

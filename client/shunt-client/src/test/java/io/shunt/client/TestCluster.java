@@ -39,6 +39,7 @@ final class TestCluster {
     final List<ScriptedCoordinator> coordinators = new ArrayList<>();
     final List<Exchange> exchanges = new ArrayList<>();
     final SimulatedNode clientNode = network.addClient("client", ByteString.copyFromUtf8("hash"));
+    final SimulatedNode watchdogNode = network.addNode("watchdog");
     final ClientEngine engine;
     final ShuntClient client;
     ClusterState topology = ClusterState.getDefaultInstance();
@@ -64,6 +65,7 @@ final class TestCluster {
                 clientNode,
                 clientNode.getContext().metrics(),
                 List.of("host-0:1"),
+                new DeadlineWatchdog(watchdogNode.getLoop()),
                 clientHeapBytes);
         clientNode.start(engine);
         client = new ShuntClient(engine);
