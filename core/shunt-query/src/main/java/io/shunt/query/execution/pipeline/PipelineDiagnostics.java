@@ -24,6 +24,7 @@ public final class PipelineDiagnostics {
     private static String describeDelay(RowPipeline pipeline, long finishedRowCount, int rowCount) {
         PlanHistory history = pipeline.getHistory();
         RemoteTask task = history.findAwaitedTask();
+        RemoteTask silentTask = history.findSilentTask();
         String cause;
         if (task != null) {
             cause = (task.getNode().isSuspect() ? "silence" : "queue") + ": waiting for " + task;
@@ -33,6 +34,8 @@ public final class PipelineDiagnostics {
         } else if (pipeline.getLedger().getParkedCount() > 0) {
             cause = "capacity: row_count=%d wait for the queries that compute them"
                     .formatted(pipeline.getLedger().getParkedCount());
+        } else if (silentTask != null) {
+            cause = "silence: waiting for " + silentTask + ", and no other suitable worker was free";
         } else {
             cause = "capacity: no suitable worker was free" + history.describeLastOutcome();
         }

@@ -205,6 +205,15 @@ public final class PlanHistory {
                 .orElse(null);
     }
 
+    /** Returns the oldest task that is unanswered on a silent node, whether or not its rows have been queued again. */
+    public @Nullable RemoteTask findSilentTask() {
+        return entries.stream()
+                .map(entry -> entry.task)
+                .filter(task -> task.getEndNanos() < 0 && task.getNode().isSuspect())
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Adds the plans, revisions and attempts to {@code trace}, with times since {@code originNanos}. */
     public void writeTo(QueryTrace.Builder trace, long originNanos, long endNanos) {
         Map<Integer, List<Entry>> entriesByRevision =
