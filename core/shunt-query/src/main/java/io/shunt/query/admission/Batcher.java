@@ -27,6 +27,9 @@ public final class Batcher {
     /** More concurrent writes would only queue at replicas that are slow or far, and shorten a screen by little. */
     private static final int CONCURRENT_WRITE_COUNT = 2;
 
+    /** At an interval of this multiple of the time by which joins are slower than writes, two thirds of the writes still end first. */
+    private static final double WRITE_SLACK_RATIO = 1.5;
+
     private final SchedulerConfig config;
     private final CostModel model;
     private final LoadMeter loadMeter;
@@ -41,6 +44,7 @@ public final class Batcher {
     private final MedianEstimator joinLatency = new MedianEstimator();
     private final MedianEstimator writeLatency = new MedianEstimator();
     private List<LongConsumer> waitingReads = new ArrayList<>();
+    private ScheduledWrite nextWrite = new ScheduledWrite();
     private int storeCount;
     private double loopLoad;
 
@@ -117,14 +121,13 @@ public final class Batcher {
     }
 
     /** Like {@link #scheduleWrite}, for scans that are also being joined. */
-    public long scheduleScreenWrite(long timeoutNanos, long nowNanos) {
+    public ScheduledWrite scheduleScreenWrite(long timeoutNanos, long nowNanos) {
         long writeNanos = writeLatency.getMedianNanos();
-        // A write delays nothing as long as it ends before the join.
-        long minIntervalNanos = isPaced()
-                ? Math.max(writeNanos / CONCURRENT_WRITE_COUNT, joinLatency.getMedianNanos() - writeNanos)
-                : 0;
-        return writeTimer.addQuery(
-                Math.max(getIntervalNanos(), minIntervalNanos), getMaxDelayNanos(timeoutNanos), nowNanos);
+        long slackNanos = (long) (WRITE_SLACK_RATIO * (joinLatency.getMedianNanos() - writeNanos));
+        long minIntervalNanos = isPaced() ? Math.max(writeNanos / CONCURRENT_WRITE_COUNT, slackNanos) : 0;
+        nextWrite.setSendNanos(writeTimer.addQuery(
+                Math.max(getIntervalNanos(), minIntervalNanos), getMaxDelayNanos(timeoutNanos), nowNanos));
+        return nextWrite;
     }
 
     /** Records the time from a screen's arrival to its last verdict. */
@@ -181,6 +184,8 @@ public final class Batcher {
     /** Whichever is due, the other's requests travel at no further cost. */
     private void flushReplicaRequests(long nowNanos) {
         readTimer.fire(nowNanos);
+        nextWrite.setSendNanos(nowNanos);
+        nextWrite = new ScheduledWrite();
         pacer.recordWrite(writer.flush(Math.min(getIntervalNanos(), writeTimer.fire(nowNanos))));
         if (!waitingReads.isEmpty()) {
             List<LongConsumer> reads = waitingReads;

@@ -29,10 +29,10 @@ class BatcherTest implements VersionPinner, ScanWriter {
     private int pinRoundCount;
     private final Batcher batcher = new Batcher(CONFIG, createCostModel(), loadMeter, pins, this, () -> queryCount);
 
-    /** Sends a write and a pin round at {@link #START_NANOS}, after joins of 20 ms and writes of 4 ms. */
+    /** Sends a write and a pin round at {@link #START_NANOS}, after joins of 15 ms and writes of 4 ms. */
     @BeforeEach
     void recordSlowJoins() {
-        recordLatencies(20, 4);
+        recordLatencies(15, 4);
         batcher.refresh(START_NANOS);
         batcher.schedulePin(TIMEOUT_NANOS, START_NANOS);
         batcher.scheduleWrite(1, TIMEOUT_NANOS, START_NANOS);
@@ -41,15 +41,26 @@ class BatcherTest implements VersionPinner, ScanWriter {
 
     @Test
     void delaysTheWriteOfAScreenWhileItsJoinWouldBeLater() {
-        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS).getSendNanos() - START_NANOS)
                 .isBetween(15 * MILLISECOND, 17 * MILLISECOND);
+    }
+
+    @Test
+    void reportsThatAWriteHasLeftEarlyWithReads() {
+        ScheduledWrite write = batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS);
+        batcher.scheduleReads(TIMEOUT_NANOS, START_NANOS, _ -> {});
+
+        batcher.flushIfDue(START_NANOS + CONFIG.tickNanos);
+        batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS + CONFIG.tickNanos);
+
+        assertThat(write.getSendNanos()).isEqualTo(START_NANOS + CONFIG.tickNanos);
     }
 
     @Test
     void keepsTwoWritesInFlightToSlowReplicas() {
         recordLatencies(5, 30);
 
-        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS).getSendNanos() - START_NANOS)
                 .isBetween(14 * MILLISECOND, 16 * MILLISECOND);
     }
 
@@ -59,7 +70,7 @@ class BatcherTest implements VersionPinner, ScanWriter {
             batcher.recordJoinLatency((index % 4 == 0 ? 200 : 5) * MILLISECOND);
         }
 
-        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS).getSendNanos() - START_NANOS)
                 .isLessThan(3 * MILLISECOND);
     }
 
@@ -80,7 +91,7 @@ class BatcherTest implements VersionPinner, ScanWriter {
         queryCount = 1;
         batcher.refresh(START_NANOS + 20_000 * MILLISECOND);
 
-        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS) - START_NANOS)
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS).getSendNanos() - START_NANOS)
                 .isLessThanOrEqualTo(CONFIG.tickNanos);
     }
 

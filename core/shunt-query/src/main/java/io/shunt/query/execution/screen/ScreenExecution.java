@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.StoreOutcome;
 import io.shunt.query.admission.Batcher;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.admission.ScheduledWrite;
 import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.QueryExecution;
 import io.shunt.query.execution.QueryTracker;
@@ -56,7 +57,7 @@ public final class ScreenExecution extends QueryExecution {
     private long rowsDueNanos;
 
     private boolean hasJoined;
-    private long writeFlushNanos;
+    private @Nullable ScheduledWrite scheduledWrite;
     private long pinRound;
     private long versionCheckedNanos;
     private @Nullable Pin pin;
@@ -98,7 +99,6 @@ public final class ScreenExecution extends QueryExecution {
         long timeoutNanos = request.getTimeoutNanos();
         batcher.schedulePin(timeoutNanos, nowNanos);
         rowsDueNanos = batcher.scheduleRows(request.message().getScreen().getScansCount(), timeoutNanos, nowNanos);
-        writeFlushNanos = nowNanos;
         memory.reserve(decoder.estimateHeapBytes());
         versionCheckedNanos = nowNanos;
         pinRound = pins.getNextRound();
@@ -235,7 +235,7 @@ public final class ScreenExecution extends QueryExecution {
     }
 
     private void sendWrite(long nowNanos) {
-        writeFlushNanos = batcher.scheduleScreenWrite(request.getTimeoutNanos(), nowNanos);
+        scheduledWrite = batcher.scheduleScreenWrite(request.getTimeoutNanos(), nowNanos);
         batcher.getWriter()
                 .writeWithinRetention(
                         decoder.getScans(),
@@ -341,14 +341,18 @@ public final class ScreenExecution extends QueryExecution {
         metrics.recordStage(stage, timeNanos - request.arrivalNanos());
     }
 
+    private long getWriteSendNanos() {
+        return scheduledWrite == null ? request.arrivalNanos() : scheduledWrite.getSendNanos();
+    }
+
     private long getWriteDueNanos() {
-        return writeFlushNanos + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
+        return getWriteSendNanos() + 2 * tracker.getConfig().getMaxBatchNanos(request.getTimeoutNanos());
     }
 
     private void onWriteEnded(@Nullable Failure failure) {
         long nowNanos = nanoTime();
-        batcher.recordWriteLatency(nowNanos - writeFlushNanos);
-        recordStage(ScreenMetrics.Stage.WRITE_SENT, writeFlushNanos);
+        batcher.recordWriteLatency(nowNanos - getWriteSendNanos());
+        recordStage(ScreenMetrics.Stage.WRITE_SENT, getWriteSendNanos());
         recordStage(ScreenMetrics.Stage.STORED, nowNanos);
         if (!isResponding() && !isEnded()) {
             writeEnded = true;
