@@ -72,6 +72,26 @@ class ReadHedgeTest {
         assertThat(readerIds.stream().distinct()).hasSize(2);
     }
 
+    @Test
+    void readsAtOnceWhileTheEventLoopHasSpareTime() {
+        warmUp(50);
+        List<Long> requestIds = new ArrayList<>();
+
+        for (int index = 0; index < 300; index++) {
+            cluster.screen(TestCluster.createScans(1), 300);
+            if (index % 29 == 28) {
+                requestIds.add(cluster.sweep(400));
+            }
+            cluster.scheduler.runFor(Duration.ofNanos(300_000));
+        }
+
+        assertThat(requestIds)
+                .flatMap(id -> cluster.await(id).getResult().getTrace().getAttemptsList())
+                .filteredOn(attempt -> attempt.getOperator().equals("read"))
+                .hasSize(2 * requestIds.size())
+                .allMatch(attempt -> attempt.getStartMs() == 0);
+    }
+
     private void warmUp(int rowCount) {
         scans = TestCluster.createScans(rowCount);
         cluster.storeEverywhere(scans);

@@ -70,8 +70,13 @@ public final class ScanExecution implements PartInput {
         scheduleReads(this::startReads, nowNanos);
     }
 
-    /** Runs {@code sendReads} when the event loop can afford their packets. */
+    /** Runs {@code sendReads} when the event loop can afford their packets, which may be within this call. */
     void scheduleReads(LongConsumer sendReads, long nowNanos) {
+        // Some home of each sweep would wait for a whole interval, and the sweep with it.
+        if (batcher.getIntervalNanos() < config.maxBatchDelayNanos / 2) {
+            sendReads.accept(nowNanos);
+            return;
+        }
         batcher.scheduleReads(
                 pipeline.getTimeoutNanos(),
                 nowNanos,
