@@ -15,6 +15,7 @@ final class LoadEstimator {
     private final SpeedMeter scoreSpeed;
     private final SpeedMeter joinSpeed;
     private double utilization;
+    private double cpuShare;
     private long utilizationAtNanos;
     private long loopBusyNanos;
     private int scoringTaskCount;
@@ -81,11 +82,16 @@ final class LoadEstimator {
         loopBusyNanos = loop.getBusyNanos();
         double busyNanos = Math.max((double) wallNanos, (cpuNanos + otherNanos) / nominalSpeed);
         utilization = Math.min(1, getUtilization(nowNanos) + busyNanos / parallelism / UTILIZATION_MEMORY_NANOS);
+        cpuShare = decayShare(cpuShare, nowNanos) + cpuNanos / nominalSpeed / parallelism / UTILIZATION_MEMORY_NANOS;
         utilizationAtNanos = nowNanos;
     }
 
     double getUtilization(long nowNanos) {
-        return utilization * Math.exp((utilizationAtNanos - nowNanos) / UTILIZATION_MEMORY_NANOS);
+        return decayShare(utilization, nowNanos);
+    }
+
+    private double decayShare(double share, long nowNanos) {
+        return share * Math.exp((utilizationAtNanos - nowNanos) / UTILIZATION_MEMORY_NANOS);
     }
 
     double getScoreSpeed(long nowNanos) {
@@ -101,6 +107,7 @@ final class LoadEstimator {
                 .setSpeed((float) getJoinSpeed(nowNanos))
                 .setScoreSpeed((float) getScoreSpeed(nowNanos))
                 .setParallelism(parallelism)
+                .setCpuShare((float) decayShare(cpuShare, nowNanos))
                 .setUtilization((float) getUtilization(nowNanos));
     }
 }

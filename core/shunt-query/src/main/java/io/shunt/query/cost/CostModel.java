@@ -30,6 +30,9 @@ public final class CostModel implements ScorerCosts {
     /** From this contention on, a machine has no CPU time to spare, however idle a worker on it is. */
     private static final double FULL_CONTENTION = 0.6;
 
+    /** Messages take about an eighth of a worker's CPU limit, and its queue grows well before that is reached. */
+    private static final double MAX_UNLIMITED_CPU_SHARE = 0.7;
+
     /** On full machines, the rows of a batch of screens may take this multiple of the CPU time of its exchange. */
     private static final double CONTENDED_BATCH_EXCHANGE_RATIO = 10;
 
@@ -300,9 +303,14 @@ public final class CostModel implements ScorerCosts {
      * they share those machines, scoring on intake nodes would only add an exchange for each batch.
      */
     public boolean avoidsIntakeNodes(long scorerDigest, ScorerSet batchScorers, long nowNanos) {
-        return intakePool.getContention() >= FULL_CONTENTION
+        return getBindingContention(intakePool) >= FULL_CONTENTION
                 && getScoreWaitNanos(batchScorers) == 0
                 && joinPool.hasWorkingScorers(scorerDigest, batchScorers, nowNanos);
+    }
+
+    /** Returns the contention of {@code pool}, or 0 if the join workers' own CPU limits are the tighter bound. */
+    private double getBindingContention(NodePool pool) {
+        return joinPool.getCpuShare() < MAX_UNLIMITED_CPU_SHARE ? pool.getContention() : 0;
     }
 
     /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */
@@ -360,7 +368,7 @@ public final class CostModel implements ScorerCosts {
         return computePrice(Math.max(
                 StrictMath.pow(
                         utilization, Math.min(config.sampleSize, pool.getNodes().size())),
-                config.maxPricedUtilization * pool.getContention() / FULL_CONTENTION));
+                config.maxPricedUtilization * getBindingContention(pool) / FULL_CONTENTION));
     }
 
     /** Returns the delay that one unit of a worker's time adds for all queries together, as in an M/M/1 queue. */

@@ -27,6 +27,7 @@ public final class NodePool {
     private double joinCapacity = 1;
     private double utilization;
     private double contention;
+    private double cpuShare;
     private double roundTripNanos;
     private boolean isDrainIgnored;
 
@@ -130,14 +131,22 @@ public final class NodePool {
     /** Averages the contention that nodes have reported since {@code sinceNanos}. A pool that is avoided for it sends no reports. */
     void refreshContention(long sinceNanos) {
         double sum = 0;
+        double cpuShareSum = 0;
         int count = 0;
         for (NodeModel node : nodes) {
             if (node.isUsable() && node.getReportedAtNanos() >= sinceNanos) {
                 sum += node.getLoad().getContention();
+                cpuShareSum += node.getLoad().getCpuShare();
                 count++;
             }
         }
         contention = sum / Math.max(1, count);
+        cpuShare = cpuShareSum / Math.max(1, count);
+    }
+
+    /** Returns the share of its CPU limit that a typical node spends on rows. */
+    double getCpuShare() {
+        return cpuShare;
     }
 
     /** Returns the probability that a thread finds every core busy on the machine of a typical node. */

@@ -88,11 +88,20 @@ class OptimizerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.2, 0, INTAKE_POOL", "0.6, 0, JOIN_POOL", "0.6, 1000, INTAKE_POOL"})
-    void scoresOnNoIntakeNodeWhoseMachineWasLatelyFull(float contention, long ageMillis, Site expectedSite) {
+    @CsvSource({
+        "0.2, 0.5, 0, INTAKE_POOL",
+        "0.6, 0.5, 0, JOIN_POOL",
+        "0.6, 0.8, 0, INTAKE_POOL",
+        "0.6, 0.5, 1000, INTAKE_POOL"
+    })
+    void scoresOnNoIntakeNodeWhileFullMachinesLimitTheJoinWorkers(
+            float contention, float joinCpuShare, long ageMillis, Site expectedSite) {
         fillPool(model.getJoinPool(), 6, 1, 0.95);
         for (NodeModel node : model.getIntakePool().getNodes()) {
             node.recordLoad(node.getLoad().toBuilder().setContention(contention).build(), 0, 0);
+        }
+        for (NodeModel node : model.getJoinPool().getNodes()) {
+            node.recordLoad(node.getLoad().toBuilder().setCpuShare(joinCpuShare).build(), 0, 0);
         }
         model.refresh(ageMillis * MILLISECOND);
 
