@@ -36,11 +36,17 @@ public final class HealthRule implements ReplanRule {
         return task.isQuiet(nowNanos) ? new Decision.Probe() : null;
     }
 
-    /** A part is costly to repeat, and a large one can stall any coordinator, so it spends its spare slack. */
+    /**
+     * A large part can stall any coordinator, so a part spends its spare slack. Its copy starts with a cold cache, so on busy
+     * workers it also waits for up to a step, in which most stalls end.
+     */
     private boolean isMovingCheaper(TaskStatus task, long nowNanos) {
         long slackNanos = task.getSlackNanos(nowNanos);
         return task.isPart()
-                ? task.getNode().getFailedNanos(nowNanos) > config.getStepNanos(slackNanos - 2 * config.memoryNanos)
+                ? task.getNode().getFailedNanos(nowNanos)
+                        > Math.max(
+                                config.getStepNanos(slackNanos - 2 * config.memoryNanos),
+                                Math.min(config.getStepNanos(slackNanos), (long) task.estimateCopyPriceNanos()))
                 : MoveCosts.ofSilentBatch(task, config.getStepNanos(slackNanos), nowNanos)
                         .isMovingCheaper();
     }

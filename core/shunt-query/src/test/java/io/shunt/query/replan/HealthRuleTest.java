@@ -29,6 +29,20 @@ class HealthRuleTest {
         assertThat(task.probeCount).isEqualTo(quiet ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 20", "5000, 44"})
+    void waitsForASilentHomeAsLongAsACopyCostsButAtMostAStep(long priceMillis, long expectedWaitMillis) {
+        task.fragment = new Fragment(List.of(new PlanNode.Exchange(List.of())));
+        task.deadlineNanos = MILLISECONDS.toNanos(400);
+        task.copyPriceNanos = (double) MILLISECONDS.toNanos(priceMillis);
+        task.node.markSuspect(0);
+
+        assertThat(task.applyRule(rule, MILLISECONDS.toNanos(expectedWaitMillis)))
+                .isEmpty();
+        assertThat(task.applyRule(rule, MILLISECONDS.toNanos(expectedWaitMillis + 1)))
+                .containsExactly(Trigger.HEALTH);
+    }
+
     @Test
     void toleratesSilenceOnlyForAPartWithSpareSlack() {
         var part = new FakeTask(State.RUNNING);
