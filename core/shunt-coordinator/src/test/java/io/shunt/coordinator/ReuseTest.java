@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
 import io.shunt.api.Rule;
@@ -13,12 +14,18 @@ import io.shunt.api.Scorer;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.QueryTrace;
+import io.shunt.protocol.wire.RecallQuery;
+import io.shunt.protocol.wire.RecallSlice;
+import io.shunt.protocol.wire.RecallStep;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.RowVerdict;
 import io.shunt.protocol.wire.TaskOutput;
 import io.shunt.query.execution.EndedQuery;
+import io.shunt.testkit.SimulatedNode;
 import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +90,42 @@ class ReuseTest {
         assertExactResult(cluster.await(cluster.screen(SCANS, 5_000)), SCANS, 1);
 
         assertThat(joinedRowCount).isGreaterThanOrEqualTo(SCANS.size());
+    }
+
+    @Test
+    void recallJobAddsNoRowToTheCache() {
+        List<EncodedScan> recentScans = TestCluster.createScans(1_100).subList(1_000, 1_100);
+        cluster.activeVersion = 2;
+        cluster.await(cluster.screen(recentScans, 5_000));
+        RecallStep.Builder step = RecallStep.newBuilder()
+                .setMaxReadMillis(1_000)
+                .setMaxCandidateCount(SCANS.size())
+                .addSlices(RecallSlice.newBuilder()
+                        .setFrom(TestCluster.createSweep().getFrom())
+                        .setTo(TestCluster.createSweep().getTo()));
+        Request.Builder request = Request.newBuilder()
+                .setTimeoutMicros(5_000_000)
+                .setSweep(TestCluster.createSweep()
+                        .setAllStations(false)
+                        .addStations("intake-0")
+                        .setRecall(RecallQuery.newBuilder().setSinceVersion(1).setStep(step)))
+                .setPart(PartQuery.newBuilder()
+                        .setRuleVersion(2)
+                        .setContentHash(ByteString.copyFromUtf8("hash-2"))
+                        .addScorerNames("risk"));
+        SimulatedNode root = cluster.network.addNode("coordinator-1");
+        root.start(cluster.topology);
+        joinedRowCount = 0;
+
+        root.getLoop()
+                .execute(() -> root.getPeer("coordinator-0")
+                        .send(Envelope.newBuilder()
+                                .setClient(ClientMessage.newBuilder().setRequest(request))
+                                .build()));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(joinedRowCount).isGreaterThan(recentScans.size());
+        assertThat(readMetric("reuse_cache_rows")).isEqualTo(recentScans.size());
     }
 
     @Test

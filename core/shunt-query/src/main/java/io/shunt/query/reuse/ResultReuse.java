@@ -25,7 +25,7 @@ public final class ResultReuse {
     /** The predictions follow about this many recent rows of sweeps, which is one or two parts. */
     private static final double RECENT_ROW_COUNT = 256;
 
-    final boolean isEnabled;
+    private final boolean isEnabled;
     final EventLoop loop;
     final SchedulerConfig config;
     final ResultCache cache;
@@ -71,8 +71,9 @@ public final class ResultReuse {
         return deltas;
     }
 
-    public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane) {
-        return new ReuseSession<>(this, pipeline, lane);
+    /** A recall job's old rows would evict those that sweeps need, and skew their predicted hit rate, so it uses no cache. */
+    public <R> ReuseSession<R> openSession(ReusingPipeline<R> pipeline, Lane lane, boolean isForJob) {
+        return new ReuseSession<>(this, pipeline, lane, isEnabled && !isForJob);
     }
 
     double getScoreHitShare() {

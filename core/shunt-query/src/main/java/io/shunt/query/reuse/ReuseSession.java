@@ -35,6 +35,7 @@ public final class ReuseSession<R> {
 
     private final ResultReuse reuse;
     private final Lane lane;
+    private final boolean isEnabled;
     private int cachedCount;
     private int rebasedCount;
     private int sharedCount;
@@ -51,25 +52,26 @@ public final class ReuseSession<R> {
 
     private record UrgentSubscription<R>(R row, RowClaim claim, long takeoverNanos) {}
 
-    ReuseSession(ResultReuse reuse, ReusingPipeline<R> pipeline, Lane lane) {
+    ReuseSession(ResultReuse reuse, ReusingPipeline<R> pipeline, Lane lane, boolean isEnabled) {
         this.reuse = reuse;
         this.pipeline = pipeline;
         this.lane = lane;
+        this.isEnabled = isEnabled;
     }
 
     /** Returns whether this pipeline takes results from other queries. */
     public boolean looksUpRows() {
-        return reuse.isEnabled && lane == Lane.SWEEP;
+        return isEnabled && lane == Lane.SWEEP;
     }
 
     /** Predicts the share of a sweep's rows that have scores here. */
     public double predictScoreHitShare() {
-        return reuse.getScoreHitShare();
+        return isEnabled ? reuse.getScoreHitShare() : 0;
     }
 
     /** Predicts the share of this pipeline's rows that workers must join for it. */
     public double predictJoinShare() {
-        return lane == Lane.SCREEN ? 1 : reuse.getJoinShare();
+        return looksUpRows() ? reuse.getJoinShare() : 1;
     }
 
     /** Lets the rows of a screen that starts again under other scorers keep the verdicts of its first start. */
@@ -79,7 +81,7 @@ public final class ReuseSession<R> {
 
     /** Offers a new row. The row is then finished, parked or queued for its join, or else the pipeline starts it as usual. */
     public void addRow(R row) {
-        if (!reuse.isEnabled) {
+        if (!isEnabled) {
             return;
         }
         RowKey key = pipeline.getKey(row);
@@ -199,7 +201,7 @@ public final class ReuseSession<R> {
     public boolean finishWithEarlierVerdict(R row) {
         Snapshot snapshot = pipeline.getSnapshot();
         int[] scores = pipeline.getScores(row);
-        DeltaIndex.CountedMatch match = pipeline.isScored(row) ? findEarlierMatch(row) : null;
+        DeltaIndex.CountedMatch match = isEnabled && pipeline.isScored(row) ? findEarlierMatch(row) : null;
         if (match == null
                 || !requireNonNull(match.scoreRanges())
                         .contains(snapshot.onDemandScorers().maskScores(scores))) {
@@ -306,7 +308,7 @@ public final class ReuseSession<R> {
 
     /** Publishes the verdict that a worker has computed under {@code snapshot} from the row's scores. */
     public void onRowJoined(R row, Snapshot snapshot, DeltaIndex.CountedMatch match) {
-        if (!reuse.isEnabled) {
+        if (!isEnabled) {
             return;
         }
         publishVerdict(row, snapshot, match);

@@ -118,10 +118,9 @@ public final class RowPipeline implements AdmissionController.Candidate {
         this.ledger = new RowLedger(stages, scheduler.getLane());
         this.rebaser = new VerdictRebaser(this, deltas, results.getDeltaCache());
         this.committer = new ResultCommitter(this, scheduler, new MatchPool(memory), rebaser);
-        this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane());
-        if (logicalPlan.defersOnDemandScorers() || isForJob) {
-            // Its verdicts may be of other scores than another query's would be, or late, so no query can wait for
-            // them.
+        this.reuse = results.openSession(new PipelineReuse(this), scheduler.getLane(), isForJob);
+        if (logicalPlan.defersOnDemandScorers()) {
+            // Its verdicts may be of other scores than another query's would be, so no query can wait for them.
             reuse.releaseClaims();
         }
         boolean listsFailedRows = request.message().getScreen().getListFailedRows()
