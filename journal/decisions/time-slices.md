@@ -32,3 +32,20 @@ and a "tunnel", which stands for any other program, for 0.1 ms every 0.6 ms. Cel
 
 In runs without the tunnel, 0.1 ms was slightly worse than 0.5, and a long slice of 10 ms raised the joins' p99 from 7 to 10 ms.
 [An earlier trial](load-generator.md) of 0.1 ms had changed no latency. A first trial here did not either, on cores that a build had saturated: a slice orders the threads that are within their share, and adds no share.
+
+## On real processes
+
+Nine nodes with TLS and `cgroup` limits ran 1,500 scans/s on three cores of a shared machine, beside their load generator, and kept those about two thirds busy. A script switched the slices on and off every 6 s, eight times each.
+Cells are ms/s, summed over a role's nodes. CPU time was the same to within 5%.
+
+| Thread | Runs | Waits, default slices | Waits, with the slices |
+| --- | --- | --- | --- |
+| Catalog's loop | 46 | 36 | 18 |
+| Coordinator's loop | 230 | 145 | 131 |
+| Intake nodes' loops | 170 | 287 | 204 |
+| Their commit threads | 82 | 228 | 202 |
+| Their scorers | 210 | 83 | 124 |
+| Rule workers' loops | 900 | 272 | 317 |
+
+The screens' p50 was 18.8 ms without the slices and 18.5 with them, and their p99 varied more between the spans than between the variants. No query missed.
+**The gain is smaller than the C program's.** Here four replicas wake at once on three cores, and so wait for one another. On the fleet, a group's replicas are on different machines.
