@@ -32,6 +32,7 @@ import io.shunt.query.admission.LoadMeter;
 import io.shunt.query.admission.MemoryBudget;
 import io.shunt.query.admission.OverloadController;
 import io.shunt.query.admission.PinRounds;
+import io.shunt.query.admission.SweepThrottle;
 import io.shunt.query.assignment.AssignmentTracker;
 import io.shunt.query.assignment.SlowStart;
 import io.shunt.query.cost.CostModel;
@@ -434,15 +435,17 @@ public final class QueryEngine implements Component {
     }
 
     private LoadReport.Builder measureLoad() {
-        double delayShare = queries.getScreenDelays().takeDelayShare();
-        // With idle time here and on the workers, the delay has a cause that refusals do not remove.
-        boolean isBusy = Math.max(
-                        loadMeter.getBusyShare(loop.nanoTime()),
-                        model.getJoinPool().getUtilization())
-                > CoordinatorRouting.BUSY_LOAD;
+        double delayWeight = SweepThrottle.weighDelay(
+                loadMeter.getBusyShare(loop.nanoTime()),
+                model.getJoinPool(),
+                assignments.isThrottlingSweeps()
+                        || sweeps.getScheduler()
+                                .getAdmission()
+                                .competesWith(screens.getScheduler().getAdmission()));
         return LoadReport.newBuilder()
                 .setLoad((float) loadMeter.getOwnLoad(loop.nanoTime()))
-                .setScreenDelayShare(isBusy ? (float) delayShare : 0)
+                .setScreenDelayShare(
+                        (float) (delayWeight * queries.getScreenDelays().takeDelayShare()))
                 .setIsUnavailable(getStatus().getDraining()
                         || getStatus().getDeferredShare() > 0
                         || getStatus().getLoad() > CoordinatorRouting.STALLING_LOAD);

@@ -297,6 +297,11 @@ public final class AdmissionController {
         return usedShare;
     }
 
+    /** Returns whether this lane has lately taken enough of the join workers to delay {@code other}. */
+    public boolean competesWith(AdmissionController other) {
+        return usedShare > SMALL_ROW_SHARE * other.usedShare;
+    }
+
     /** All the shards of a worker divide what it reserves for sweeps. */
     private double getMinShare() {
         return Math.min(1, config.minLaneShare) * (lane == Lane.SWEEP ? model.getFairShare() : 1);

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Request;
+import io.shunt.query.cost.NodePool;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -18,6 +20,15 @@ import java.util.concurrent.atomic.LongAdder;
 public final class SweepThrottle {
     /** Sweeps are refused while {@link ScreenDelayMeter} exceeds this. */
     private static final double MAX_DELAY_SHARE = 0.4;
+
+    /** Above this delay, screens are about to miss, so the throttle does not wait for a second measurement. */
+    private static final double URGENT_DELAY_SHARE = 0.7;
+
+    /** Above this contention, every message of a sweep takes a core from some screen. */
+    private static final double MIN_CONTENTION = 0.25;
+
+    /** A worker runs screens first, so their delay there has a short tail, and may be longer than on a loop or a machine. */
+    private static final double WORKER_DELAY_WEIGHT = 0.7;
 
     /** The time in which the admitted share rises from 0 to 1 if no loop is busy. It is longer the higher the delay. */
     private static final double RECOVERY_NANOS = SECONDS.toNanos(1);
@@ -44,6 +55,20 @@ public final class SweepThrottle {
         refusedCount = metrics.getCounter("sweeps_throttled_total");
     }
 
+    /**
+     * Returns the factor by which a loop reports its screens' delay. It is 0 if refusals would not lower that delay.
+     *
+     * @param sweepsNeedWorkers whether sweeps take a notable share of the join workers, or would without refusals
+     */
+    public static double weighDelay(double loopBusyShare, NodePool joinPool, boolean sweepsNeedWorkers) {
+        boolean areWorkersBusy = joinPool.getUtilization() > CoordinatorRouting.BUSY_LOAD;
+        if (loopBusyShare > CoordinatorRouting.BUSY_LOAD
+                || (areWorkersBusy && joinPool.getContention() > MIN_CONTENTION)) {
+            return 1;
+        }
+        return areWorkersBusy && sweepsNeedWorkers ? WORKER_DELAY_WEIGHT : 0;
+    }
+
     public void setLoopCount(int count) {
         loopCount = Math.max(1, count);
     }
@@ -57,11 +82,14 @@ public final class SweepThrottle {
         admittedShare = getAdmittedShare();
         // One measurement can be the backlog of a pause, which is over.
         double lastingShare = admittedShare < 1 ? newDelayShare : Math.min(delayShare, newDelayShare);
-        if (lastingShare > MAX_DELAY_SHARE) {
-            admittedShare *= Math.pow(MAX_DELAY_SHARE / lastingShare, 2);
-        }
+        admittedShare *= computeDecrease(lastingShare);
         delayShare = newDelayShare;
         recordedAtNanos = nowNanos;
+    }
+
+    private static double computeDecrease(double share) {
+        double ratio = MAX_DELAY_SHARE / Math.max(MAX_DELAY_SHARE, share);
+        return ratio * ratio;
     }
 
     /** Returns the share of the sweeps that are admitted. It recovers without measurements too. */
@@ -76,7 +104,8 @@ public final class SweepThrottle {
         long nowNanos = loop.nanoTime();
         double reservedShare = (nowNanos - requestedAtNanos) / (RESERVED_INTERVAL_NANOS * loopCount);
         requestedAtNanos = nowNanos;
-        double share = getAdmittedShare();
+        boolean isUrgent = delayShare > URGENT_DELAY_SHARE && nowNanos - recordedAtNanos < RECOVERY_NANOS;
+        double share = Math.min(getAdmittedShare(), isUrgent ? computeDecrease(delayShare) : 1);
         if (share < 1
                 && (request.getSweep().getRecall().hasStep()
                         || (timeoutNanos <= MAX_REFUSED_TIMEOUT_NANOS

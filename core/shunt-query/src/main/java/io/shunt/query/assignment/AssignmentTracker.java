@@ -86,6 +86,10 @@ public final class AssignmentTracker {
         return throttle;
     }
 
+    public boolean isThrottlingSweeps() {
+        return throttle.getAdmittedShare() < 1;
+    }
+
     /** Returns whether the balancer has lately found this loop far slower than its peers. */
     public boolean isOutlier() {
         return getRecentPoll().getIsOutlier();

@@ -9,11 +9,16 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.SweepQuery;
+import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.Fixtures;
+import io.shunt.query.cost.CostModel;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SweepThrottleTest {
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
@@ -21,9 +26,39 @@ class SweepThrottleTest {
 
     @Test
     void refusesNothingAfterSingleHighMeasurements() {
-        recordDelayShares(1, 0.3, 1, 0, 1);
+        recordDelayShares(1, 0.3, 1, 0, 0.7);
 
         assertThat(countRefusedSweeps(400)).isZero();
+    }
+
+    @Test
+    void refusesAfterOneVeryHighMeasurementOnlyUntilTheNext() {
+        recordDelayShares(0.8);
+        assertThat(countRefusedSweeps(400)).isBetween(700L, 800L);
+
+        recordDelayShares(0.3);
+        assertThat(countRefusedSweeps(400)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.5, 0.5, 0.9, true, 0",
+        "0.7, 0.1, 0, false, 1",
+        "0.5, 0.9, 0.4, false, 1",
+        "0.5, 0.9, 0.1, true, 0.7",
+        "0.5, 0.9, 0.1, false, 0"
+    })
+    void weighsADelayByWhatSweepsAddToIt(
+            double loopBusyShare, double utilization, float contention, boolean sweepsNeedWorkers, double expected) {
+        CostModel model = Fixtures.createCostModel();
+        WorkerLoad load = Fixtures.createLoad(1, utilization).toBuilder()
+                .setContention(contention)
+                .build();
+        model.getJoinPool().getNodes().forEach(node -> node.recordLoad(load, 0, 0));
+        model.refresh(0);
+
+        assertThat(SweepThrottle.weighDelay(loopBusyShare, model.getJoinPool(), sweepsNeedWorkers))
+                .isEqualTo(expected);
     }
 
     @Test
