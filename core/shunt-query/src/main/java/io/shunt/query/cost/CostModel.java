@@ -299,12 +299,13 @@ public final class CostModel implements ScorerCosts {
     }
 
     /**
-     * Returns whether the intake nodes' machines have no CPU time to spare for scorers that the join workers can run too. If
+     * Returns whether the intake nodes' machines have no CPU time to spare for cheap scorers that the join workers can run too. If
      * they share those machines, scoring on intake nodes would only add an exchange for each batch.
      */
     public boolean avoidsIntakeNodes(long scorerDigest, ScorerSet batchScorers, long nowNanos) {
         return getBindingContention(intakePool) >= FULL_CONTENTION
                 && getScoreWaitNanos(batchScorers) == 0
+                && sumMeanScoreNanos(batchScorers) < config.exchangeCpuNanos
                 && joinPool.hasWorkingScorers(scorerDigest, batchScorers, nowNanos);
     }
 

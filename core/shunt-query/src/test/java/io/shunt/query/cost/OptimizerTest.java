@@ -107,6 +107,8 @@ class OptimizerTest {
 
         assertThat(optimize(null).shape().scoreSite()).isEqualTo(expectedSite);
         assertThat(model.avoidsIntakeNodes(42, ScorerSet.of(0), 0)).isEqualTo(expectedSite == Site.JOIN_POOL);
+        addImageScorer(5 * MILLISECOND, 1);
+        assertThat(model.avoidsIntakeNodes(42, ScorerSet.of(2), 0)).isFalse();
     }
 
     @ParameterizedTest
