@@ -122,18 +122,7 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
 
     @Override
     public Cancellable requestPin(PinListener listener) {
-        return startRound(new PinListener() {
-            @Override
-            public void onPinned(Pin pin) {
-                hasPinnedSinceRefresh = true;
-                listener.onPinned(pin);
-            }
-
-            @Override
-            public void onPartialPin(Pin pin, PinScope scope) {
-                listener.onPartialPin(pin, scope);
-            }
-        });
+        return startRound(listener, () -> hasPinnedSinceRefresh = true);
     }
 
     @Override
@@ -309,13 +298,23 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
         hasBeenReady = true;
     }
 
-    private Cancellable startRound(PinListener listener) {
+    private void startRound(PinListener listener) {
+        var _ = startRound(listener, () -> {});
+    }
+
+    private Cancellable startRound(PinListener listener, Runnable beforePinned) {
         long startNanos = context.loop().nanoTime();
         return requireNonNull(relay).startRound(new PinListener() {
             @Override
             public void onPinned(Pin pin) {
                 tokenLease.renew(pin.topology(), startNanos);
+                beforePinned.run();
                 listener.onPinned(pin);
+            }
+
+            @Override
+            public void onDelayedStart() {
+                listener.onDelayedStart();
             }
 
             @Override

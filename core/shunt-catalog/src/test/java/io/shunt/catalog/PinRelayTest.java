@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.PinListener;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.testkit.NetworkCosts;
@@ -171,6 +172,60 @@ class PinRelayTest {
 
         assertThat(waitNanos.size()).isGreaterThan(11_000);
         assertThat(Duration.ofNanos(Collections.max(waitNanos))).isLessThan(Duration.ofMillis(70));
+    }
+
+    @Test
+    void roundRequestedAtADelayedStartSharesIt() {
+        cluster.pin(ROOT_ID);
+        CatalogClient client = cluster.clientById.get(ROOT_ID);
+        List<Long> pinnedNanos = new ArrayList<>();
+
+        cluster.getLoop(ROOT_ID)
+                .execute(() -> client.requestPin(new PinListener() {
+                    @Override
+                    public void onDelayedStart() {
+                        client.requestPin(_ -> pinnedNanos.add(cluster.scheduler.nanoTime()));
+                    }
+
+                    @Override
+                    public void onPinned(Pin pin) {
+                        pinnedNanos.add(cluster.scheduler.nanoTime());
+                    }
+                }));
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+
+        assertThat(pinnedNanos).hasSize(2).containsOnly(pinnedNanos.getFirst());
+    }
+
+    @Test
+    void loadOfEachReplicaStaysBoundedWhileTwoAreDownAndSpreadsWhenTheyReturn() {
+        TestCluster fleet = new TestCluster(5, 0, 50, 1);
+        List<String> killedIds = List.of("catalog-3", "catalog-4");
+
+        killedIds.forEach(id -> fleet.nodeById.get(id).crash());
+        countRequestsInABusySecond(fleet);
+        assertThat(countRequestsInABusySecond(fleet).values()).allMatch(count -> count < 3_300);
+
+        killedIds.forEach(fleet::start);
+        countRequestsInABusySecond(fleet);
+        countRequestsInABusySecond(fleet);
+        assertThat(countRequestsInABusySecond(fleet).values()).hasSize(5).allMatch(count -> count > 2_000);
+    }
+
+    private static Map<String, Integer> countRequestsInABusySecond(TestCluster fleet) {
+        Map<String, Integer> countByReplicaId = new HashMap<>();
+        fleet.network.observe((_, receiver, envelope) -> {
+            if (envelope.getCatalog().hasPinRequest()) {
+                countByReplicaId.merge(receiver, 1, Integer::sum);
+            }
+        });
+        for (int step = 0; step < 200; step++) {
+            for (String id : fleet.clientById.keySet()) {
+                var _ = fleet.startPin(id);
+            }
+            fleet.scheduler.runFor(Duration.ofMillis(5));
+        }
+        return Map.copyOf(countByReplicaId);
     }
 
     @Test

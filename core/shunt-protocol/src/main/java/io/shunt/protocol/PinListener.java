@@ -13,4 +13,7 @@ public interface PinListener {
      * the topology of {@code pin} in nothing that the queries of {@code scope} depend on.
      */
     default void onPartialPin(Pin pin, PinScope scope) {}
+
+    /** Called just before the start of a round that the pinner has delayed. Rounds requested within this call share it at no cost. */
+    default void onDelayedStart() {}
 }

@@ -6,7 +6,7 @@ import io.shunt.protocol.runtime.Cancellable;
 /** Reads the active rule version from a majority of catalog replicas. Only the event loop calls it. */
 public interface VersionPinner {
     /**
-     * Starts a round now; the caller paces the rounds. The listener is never called within this call, and gets
+     * Starts a round as soon as the catalog's capacity allows. The listener is never called within this call, and gets
      * a version that satisfies P3 and P4 for every query that arrived before this call. The pinner retries until the
      * round succeeds or is cancelled.
      */

@@ -99,6 +99,7 @@ public final class PinRelay {
     }
 
     private void startSharedRound() {
+        List.copyOf(ownListeners).forEach(PinListener::onDelayedStart);
         var round = new SharedRound(requestByPeer, ownListeners);
         requestByPeer = new LinkedHashMap<>();
         ownListeners = new ArrayDeque<>();

@@ -38,6 +38,8 @@ public final class QuorumPinner {
     /** An older round also asks the replicas that have answered it, which may know new addresses of the others. */
     private static final long STALLED_ROUND_NANOS = SECONDS.toNanos(1);
 
+    private static final long RECONNECT_INTERVAL_NANOS = SECONDS.toNanos(1);
+
     private final NodeContext context;
     private final EventLoop loop;
     private final Consumer<Topology> onNewTopology;
@@ -70,7 +72,10 @@ public final class QuorumPinner {
 
     private static final class Replica {
         final Peer peer;
-        boolean isConnected;
+
+        /** Whether a connection has closed or failed since the last reply. */
+        boolean isDisconnected;
+
         int addressHash;
         long askedSequence;
         long askedNanos;
@@ -139,7 +144,13 @@ public final class QuorumPinner {
     }
 
     public Cancellable startRound(PinListener listener) {
-        return startRound(majority, listener);
+        Round round = startRound(majority, listener);
+        for (Replica replica : replicas) {
+            if (replica.isDisconnected && round.startNanos - replica.askedNanos >= RECONNECT_INTERVAL_NANOS) {
+                ask(replica);
+            }
+        }
+        return round;
     }
 
     private Round startRound(int minReplicaCount, PinListener listener) {
@@ -172,6 +183,15 @@ public final class QuorumPinner {
         replicas.forEach(this::ask);
     }
 
+    /** Returns the factor by which disconnected replicas raise the load of the others. */
+    double computeLoadFactor() {
+        int connectedCount = 0;
+        for (Replica replica : replicas) {
+            connectedCount += replica.isDisconnected ? 0 : 1;
+        }
+        return (double) replicas.size() / Math.max(connectedCount, majority);
+    }
+
     long getTypicalLatencyNanos() {
         return hedgeDelay.getQuartileNanos();
     }
@@ -201,7 +221,11 @@ public final class QuorumPinner {
         if (replica == null || hasSeenOtherCatalog) {
             return;
         }
-        replica.isConnected = true;
+        if (replica.isDisconnected) {
+            // Otherwise the replicas that took over its load would keep it.
+            replica.isDisconnected = false;
+            Collections.swap(replicas, replicas.indexOf(replica), loop.random().nextInt(replicas.size()));
+        }
         raise(position);
         if (reply.getAddressHash() == replica.addressHash) {
             replica.answeredSequence = Math.max(replica.answeredSequence, reply.getSequence());
@@ -280,8 +304,8 @@ public final class QuorumPinner {
             replicas.remove(replica);
             replicas.add(replica);
             // Failed attempts to reconnect would otherwise trigger each other.
-            if (replica.isConnected) {
-                replica.isConnected = false;
+            if (!replica.isDisconnected) {
+                replica.isDisconnected = true;
                 askSubstitutes(replica);
             }
         }

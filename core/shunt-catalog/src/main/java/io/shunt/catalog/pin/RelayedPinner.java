@@ -116,11 +116,15 @@ public final class RelayedPinner {
         }
     }
 
-    /** Returns the shortest time between rounds. That of a root grows once its rounds overlap, which drains the replicas' queues. */
+    /** Returns the shortest time between rounds. That of a root grows when replicas are lost, and when its rounds overlap. */
     long getIntervalNanos() {
-        return relays.isEmpty()
-                ? Math.clamp(quorumPinner.getTypicalLatencyNanos(), intervalNanos, MAX_INTERVAL_FACTOR * intervalNanos)
-                : intervalNanos;
+        if (!relays.isEmpty()) {
+            return intervalNanos;
+        }
+        return Math.clamp(
+                quorumPinner.getTypicalLatencyNanos(),
+                (long) (quorumPinner.computeLoadFactor() * intervalNanos),
+                MAX_INTERVAL_FACTOR * intervalNanos);
     }
 
     Cancellable startRound(PinListener listener) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Shares each pin round among all the callers that arrived before it was sent. */
 public final class PinRounds {
     /** Further callers wait for one of these to finish, which bounds the load on a slow catalog. */
-    private static final int MAX_UNANSWERED_ROUND_COUNT = 8;
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 16;
 
     /** Includes the rounds that have given a partial pin. */
     private static final int MAX_RUNNING_ROUND_COUNT = 256;
@@ -92,6 +92,11 @@ public final class PinRounds {
                     round.serveCallers(pin, scope);
                 }
             }
+        }
+
+        @Override
+        public void onDelayedStart() {
+            flush();
         }
 
         private void serveCallers(Pin pin, PinScope scope) {

@@ -111,6 +111,17 @@ class PinRoundsTest {
     }
 
     @Test
+    void sendsWaitingCallersWhenADelayedRoundStarts() {
+        startRound("early");
+        addCaller("late");
+
+        sentRounds.getFirst().onDelayedStart();
+        answerRound(1, 7);
+
+        assertThat(events).containsExactly("topology", "early=7", "late=7");
+    }
+
+    @Test
     void boundsTheRoundsOnASlowCatalogAndLosesNoCaller() {
         IntStream.range(0, 100).forEach(index -> startRound("caller-" + index));
         int roundCount = sentRounds.size();
