@@ -8,6 +8,7 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
+import io.shunt.api.Verdict;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.node.config.ClusterConfig;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -123,8 +125,7 @@ final class WarmUp {
                 runStep(() -> invalidateResults(changeIndex));
             }
             if ((round + 1) % ROUNDS_PER_FEED_READ == 0 && (role == NodeRole.COORDINATOR || role == NodeRole.INTAKE)) {
-                runStep(() -> client.readDecisionFeed(DecisionFeedRequest.fromStart(), TIMEOUT)
-                        .join());
+                runStep(this::readFeed);
             }
         }
         return answeredCount;
@@ -143,6 +144,12 @@ final class WarmUp {
 
     int getFailureCount() {
         return failureCount;
+    }
+
+    /** A filter makes the replicas parse each record. */
+    private void readFeed() {
+        var request = DecisionFeedRequest.fromStart().withVerdicts(Set.of(Verdict.CLEAR, Verdict.BLOCK));
+        client.readDecisionFeed(request, TIMEOUT).join();
     }
 
     private void callAdmin(AdminRequest.Builder request) {
