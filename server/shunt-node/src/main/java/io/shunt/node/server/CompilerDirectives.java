@@ -37,13 +37,19 @@ final class CompilerDirectives {
             "sun/security/provider/*.*",
             "com/google/protobuf/*.*",
             "io/shunt/api/*.*",
-            "io/shunt/catalog/*.*",
+            "io/shunt/catalog/CatalogClient*.*",
+            "io/shunt/catalog/CatalogMessages.*",
+            "io/shunt/catalog/distribution/TopologyExchange*.*",
+            "io/shunt/catalog/pin/*.*",
             "io/shunt/coordinator/*.*",
             "io/shunt/decisionlog/*.*",
             "io/shunt/http/*.*",
             "io/shunt/protocol/*.*",
             "io/shunt/query/*.*",
-            "io/shunt/storage/*.*");
+            "io/shunt/storage/retention/RetentionWindow.*",
+            "io/shunt/storage/row/*.*",
+            "io/shunt/storage/statistics/*.*",
+            "io/shunt/storage/write/*.*");
 
     private static final List<String> INTAKE_PATTERNS = List.of(
             "io/shunt/worker/*.*",
