@@ -27,11 +27,14 @@ public final class SweepThrottle {
     /** Above this contention, every message of a sweep takes a core from some screen. */
     private static final double MIN_CONTENTION = 0.25;
 
-    /** A worker runs screens first, so their delay there has a short tail, and may be longer than on a loop or a machine. */
-    private static final double WORKER_DELAY_WEIGHT = 0.7;
+    /** Without contention the delay has a short tail: workers run screens first, and {@link OverloadController} bounds a loop's. */
+    private static final double UNCONTENDED_DELAY_WEIGHT = 0.7;
 
     /** The time in which the admitted share rises from 0 to 1 if no loop is busy. It is longer the higher the delay. */
-    private static final double RECOVERY_NANOS = SECONDS.toNanos(1);
+    private static final double RECOVERY_NANOS = MILLISECONDS.toNanos(500);
+
+    /** A measurement is ignored after this time, because its balancer has failed. */
+    private static final long MAX_AGE_NANOS = SECONDS.toNanos(1);
 
     /** A sweep with a longer timeout is never refused. Its work yields to that of screens. */
     private static final long MAX_REFUSED_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -61,12 +64,14 @@ public final class SweepThrottle {
      * @param sweepsNeedWorkers whether sweeps take a notable share of the join workers, or would without refusals
      */
     public static double weighDelay(double loopBusyShare, NodePool joinPool, boolean sweepsNeedWorkers) {
-        boolean areWorkersBusy = joinPool.getUtilization() > CoordinatorRouting.BUSY_LOAD;
-        if (loopBusyShare > CoordinatorRouting.BUSY_LOAD
-                || (areWorkersBusy && joinPool.getContention() > MIN_CONTENTION)) {
+        boolean isLoopBusy = loopBusyShare > CoordinatorRouting.BUSY_LOAD;
+        if (!isLoopBusy && joinPool.getUtilization() <= CoordinatorRouting.BUSY_LOAD) {
+            return 0;
+        }
+        if (joinPool.getContention() > MIN_CONTENTION) {
             return 1;
         }
-        return areWorkersBusy && sweepsNeedWorkers ? WORKER_DELAY_WEIGHT : 0;
+        return isLoopBusy || sweepsNeedWorkers ? UNCONTENDED_DELAY_WEIGHT : 0;
     }
 
     public void setLoopCount(int count) {
@@ -94,9 +99,11 @@ public final class SweepThrottle {
 
     /** Returns the share of the sweeps that are admitted. It recovers without measurements too. */
     public double getAdmittedShare() {
-        double elapsedShare = (loop.nanoTime() - recordedAtNanos) / RECOVERY_NANOS;
+        long ageNanos = loop.nanoTime() - recordedAtNanos;
         double headroom = Math.max(0, 1 - delayShare / MAX_DELAY_SHARE);
-        return Math.min(1, admittedShare + Math.max(headroom * headroom * elapsedShare, elapsedShare - 1));
+        double recoveringNanos =
+                Math.max(headroom * headroom * headroom * ageNanos, (double) (ageNanos - MAX_AGE_NANOS));
+        return Math.min(1, admittedShare + recoveringNanos / RECOVERY_NANOS);
     }
 
     /** Throws {@code OVERLOADED} to refuse a client's sweep, or a step of a recall job. */
@@ -104,7 +111,7 @@ public final class SweepThrottle {
         long nowNanos = loop.nanoTime();
         double reservedShare = (nowNanos - requestedAtNanos) / (RESERVED_INTERVAL_NANOS * loopCount);
         requestedAtNanos = nowNanos;
-        boolean isUrgent = delayShare > URGENT_DELAY_SHARE && nowNanos - recordedAtNanos < RECOVERY_NANOS;
+        boolean isUrgent = delayShare > URGENT_DELAY_SHARE && nowNanos - recordedAtNanos < MAX_AGE_NANOS;
         double share = Math.min(getAdmittedShare(), isUrgent ? computeDecrease(delayShare) : 1);
         if (share < 1
                 && (request.getSweep().getRecall().hasStep()

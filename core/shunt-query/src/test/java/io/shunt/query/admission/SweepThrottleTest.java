@@ -43,7 +43,7 @@ class SweepThrottleTest {
     @ParameterizedTest
     @CsvSource({
         "0.5, 0.5, 0.9, true, 0",
-        "0.7, 0.1, 0, false, 1",
+        "0.7, 0.1, 0, false, 0.7",
         "0.5, 0.9, 0.4, false, 1",
         "0.5, 0.9, 0.1, true, 0.7",
         "0.5, 0.9, 0.1, false, 0"
@@ -80,11 +80,11 @@ class SweepThrottleTest {
     }
 
     @Test
-    void recoversSlowlyNearTheLimitAndWithinASecondWhenNoLoopIsBusy() {
+    void recoversSlowlyNearTheLimitAndWithinHalfASecondWhenNoLoopIsBusy() {
         recordDelayShares(0.8, 0.8, 0.3, 0.3, 0.3, 0.3, 0.3, 0);
-        assertThat(throttle.getAdmittedShare()).isCloseTo(0.31, within(0.01));
+        assertThat(throttle.getAdmittedShare()).isCloseTo(0.28, within(0.01));
 
-        recordDelayShares(0, 0, 0, 0);
+        recordDelayShares(0, 0);
         assertThat(countRefusedSweeps(400)).isZero();
     }
 
