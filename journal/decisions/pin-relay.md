@@ -1,5 +1,7 @@
 # Pins in a fleet of hundreds of coordinators
 
+[Direct pins](direct-pins.md) have since replaced the levels of this tree.
+
 ## Problem
 
 Every coordinator asked three replicas for each round. [With 336 coordinators](fleet-growth.md#pins-grow-with-the-coordinators) they had to space their rounds 67 ms apart,
