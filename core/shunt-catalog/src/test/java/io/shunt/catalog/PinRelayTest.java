@@ -125,6 +125,7 @@ class PinRelayTest {
     @ValueSource(strings = {ROOT_ID, "catalog-0", "catalog-1", "catalog-2"})
     void closedConnectionCostsNoHedgeDelay(String killedId) {
         pinRepeatedly();
+        cluster.scheduler.runFor(Duration.ofMillis(10));
         cluster.getLoop(killedId).pause();
         CompletableFuture<Pin> pin = cluster.startPin(LEAF_ID);
         cluster.scheduler.runFor(Duration.ofMillis(1));
@@ -204,12 +205,12 @@ class PinRelayTest {
 
         killedIds.forEach(id -> fleet.nodeById.get(id).crash());
         countRequestsInABusySecond(fleet);
-        assertThat(countRequestsInABusySecond(fleet).values()).allMatch(count -> count < 3_300);
+        assertThat(countRequestsInABusySecond(fleet).values()).allMatch(count -> count < 5_200);
 
         killedIds.forEach(fleet::start);
         countRequestsInABusySecond(fleet);
         countRequestsInABusySecond(fleet);
-        assertThat(countRequestsInABusySecond(fleet).values()).hasSize(5).allMatch(count -> count > 2_000);
+        assertThat(countRequestsInABusySecond(fleet).values()).hasSize(5).allMatch(count -> count > 3_200);
     }
 
     private static Map<String, Integer> countRequestsInABusySecond(TestCluster fleet) {
@@ -219,11 +220,11 @@ class PinRelayTest {
                 countByReplicaId.merge(receiver, 1, Integer::sum);
             }
         });
-        for (int step = 0; step < 200; step++) {
+        for (int step = 0; step < 500; step++) {
             for (String id : fleet.clientById.keySet()) {
                 var _ = fleet.startPin(id);
             }
-            fleet.scheduler.runFor(Duration.ofMillis(5));
+            fleet.scheduler.runFor(Duration.ofMillis(2));
         }
         return Map.copyOf(countByReplicaId);
     }
@@ -333,7 +334,7 @@ class PinRelayTest {
         }
 
         Collections.sort(waitNanos);
-        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(17_000);
+        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(27_000);
         assertThat(waitNanos).hasSizeGreaterThan(coordinatorCount * durationMillis / 8);
         assertThat(Duration.ofNanos(waitNanos.getLast())).isLessThan(Duration.ofMillis(40));
     }

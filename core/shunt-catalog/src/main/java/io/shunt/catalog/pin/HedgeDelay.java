@@ -30,10 +30,6 @@ final class HedgeDelay {
         quartileNanos += Math.clamp(Math.min(latencyNanos, MAX_DELAY_NANOS) - quartileNanos, -3 * stepNanos, stepNanos);
     }
 
-    long getQuartileNanos() {
-        return quartileNanos;
-    }
-
     long getDelayNanos() {
         long marginNanos = Math.max(quartileNanos / 4, MIN_MARGIN_NANOS);
         return Math.min(Math.max(quartileNanos + pacingNanos * 3 / 4, pacingNanos) + marginNanos, MAX_DELAY_NANOS);

@@ -30,6 +30,8 @@ public final class PinRelay {
     /** Bounds the rounds that requests cause, however many coordinators send them. */
     static final long MIN_RELAYED_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
+    private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
     /** Further requests wait, which bounds the memory during an outage. */
     private static final int MAX_UNANSWERED_ROUND_COUNT = 16;
 
@@ -92,10 +94,29 @@ public final class PinRelay {
                 && unansweredRoundCount < MAX_UNANSWERED_ROUND_COUNT
                 && runningRoundCount < MAX_RUNNING_ROUND_COUNT) {
             isRoundScheduled = true;
-            long intervalNanos =
-                    Math.max(upstream.getIntervalNanos(), requestByPeer.isEmpty() ? 0 : MIN_RELAYED_INTERVAL_NANOS);
-            loop.schedule(Math.max(0, lastRoundNanos + intervalNanos - loop.nanoTime()), this::startSharedRound);
+            scheduleStart();
         }
+    }
+
+    /** An answer can shorten the interval, so a wait beyond the shortest one is reviewed. */
+    private void scheduleStart() {
+        long reviewNanos = lastRoundNanos + extendInterval(upstream.getMinIntervalNanos()) - loop.nanoTime();
+        long delayNanos = Math.clamp(computeWaitNanos(), 0, Math.max(reviewNanos, REVIEW_INTERVAL_NANOS));
+        loop.schedule(delayNanos, () -> {
+            if (computeWaitNanos() > 0) {
+                scheduleStart();
+            } else {
+                startSharedRound();
+            }
+        });
+    }
+
+    private long computeWaitNanos() {
+        return lastRoundNanos + extendInterval(upstream.getIntervalNanos()) - loop.nanoTime();
+    }
+
+    private long extendInterval(long intervalNanos) {
+        return requestByPeer.isEmpty() ? intervalNanos : Math.max(intervalNanos, MIN_RELAYED_INTERVAL_NANOS);
     }
 
     private void startSharedRound() {

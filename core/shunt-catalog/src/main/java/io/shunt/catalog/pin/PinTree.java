@@ -19,14 +19,14 @@ final class PinTree {
     /** The parent and its substitutes. */
     private static final int RELAY_COUNT = 3;
 
-    /** All coordinators together start at most this many rounds at the replicas, which leaves five of one core half idle. */
-    private static final long MAX_ROUNDS_PER_SECOND = 5_000;
+    /** All coordinators together start at most this many rounds at the replicas, which takes about 0.4 cores on each of five. */
+    private static final long MAX_ROUNDS_PER_SECOND = 8_000;
 
     /** The children of one root together send it at most this many requests. */
     private static final long MAX_REQUESTS_PER_SECOND = 2_000;
 
     /** The part of that which children keep for their direct rounds. */
-    private static final long CHILD_ROUNDS_PER_SECOND = 1_500;
+    private static final long CHILD_ROUNDS_PER_SECOND = 3_000;
 
     /** With more roots, the wait for a root's next round would exceed the round trip to a relay and the wait there. */
     private static final int MAX_DIRECT_COUNT = 64;

@@ -192,8 +192,10 @@ public final class QuorumPinner {
         return (double) replicas.size() / Math.max(connectedCount, majority);
     }
 
-    long getTypicalLatencyNanos() {
-        return hedgeDelay.getQuartileNanos();
+    /** Returns whether no majority has answered the newest round yet. */
+    boolean hasUnansweredRound() {
+        Round round = rounds.peekLast();
+        return round != null && round.target == null && round.servedScope == null;
     }
 
     public Pin getStablePin() {

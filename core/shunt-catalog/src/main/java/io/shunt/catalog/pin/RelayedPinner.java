@@ -31,7 +31,7 @@ public final class RelayedPinner {
     /** How often a loop tries the parent that it has left, so that the relays' load stays even. */
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
-    /** Slow replicas lengthen a root's interval by at most this factor, because the root itself may be the slow one. */
+    /** A root waits at most this many intervals for an answer before its next round. The wait bounds the replicas' queues. */
     private static final int MAX_INTERVAL_FACTOR = 3;
 
     /** The gap after a child's direct round, relative to its latency. Slow replicas make all relays late, and must not get slower. */
@@ -116,15 +116,17 @@ public final class RelayedPinner {
         }
     }
 
-    /** Returns the shortest time between rounds. That of a root grows when replicas are lost, and when its rounds overlap. */
+    long getMinIntervalNanos() {
+        return intervalNanos;
+    }
+
+    /** Returns the present time between rounds. A root's is longer without some replicas, and until its last round is answered. */
     long getIntervalNanos() {
         if (!relays.isEmpty()) {
             return intervalNanos;
         }
-        return Math.clamp(
-                quorumPinner.getTypicalLatencyNanos(),
-                (long) (quorumPinner.computeLoadFactor() * intervalNanos),
-                MAX_INTERVAL_FACTOR * intervalNanos);
+        return (long) (intervalNanos
+                * (quorumPinner.hasUnansweredRound() ? MAX_INTERVAL_FACTOR : quorumPinner.computeLoadFactor()));
     }
 
     Cancellable startRound(PinListener listener) {
