@@ -48,11 +48,28 @@ The rejected rows were variants of the working tree, and were not committed. Two
 | Callers join a paced round until it starts, instead of waiting for the batch timer and then for the pacing | Simulated `larkspur` with stalls: pinned after 14.8 ms instead of 16.8. Other changes landed between the two runs |
 | The roots' interval grows with the disconnected replicas, and a returned replica takes its share again | With two replicas dead, the busiest is 42% busy instead of 66%, and the median wait is 2.5 ms longer |
 
+## The fleet, and a larger budget
+
+The tables above are of "Pin at the replicas from up to 64 coordinators, and through one relay above that". On the fleet, that commit and the shorter batches took the pin from 19.5 to 11.5 ms, and `pin` misses from 20 to 1, on other machines.
+But the join now ended after 6.2 ms and the write after 7.6, so the pin was the critical path.
+
+**Wrong guess: 167 µs for a request.** The replicas' loops used 274 ms/s for 2,950 requests/s each, so a further request costs 47 µs, and the rest is other work and wake-ups.
+The budget is now 8,000 rounds a second, and 5,000 of them go to the roots where there are relays. At the model's 150 µs that saturates three replicas, and the longest wait of `PinRelayTest` rose to 87 ms.
+A root therefore also waits for its last round's answer, for up to three intervals, which bounds each replica's queue to about one request from each root.
+
+| With stalls | 14 coordinators | 50 | 150 | 336 | 50, at 50 µs | 50, two replicas dead, at 300 µs: p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 rounds/s | 5.9, 13, 19 | 10.5, 20, 22 | 11.9, 30, 37 | 15.1, 36, 46 | | 25 |
+| **8,000** | 4.5, 11, 19 | 9.1, 20, 25 | 10.8, 27, 34 | 16.4, 47, 60 | 7.2, 16, 19 | 26 |
+| 10,000, of which 8,500 for the roots of relays | | 9.9, 22, 26 | 11.1, 26, 34 | 21.5, 48, 57 | 6.8, 15, 19 | 32 |
+
+At 336 coordinators the tail is now that of 0.5.0. What remains at 50 is a mean wait of 3.1 ms for the next round. Replicas that report their load could shorten it on fast machines; that was not built.
+
 ## What failed
 
 - **An unlimited fallback is metastable.** One late replica makes every relay late, all children then ask the replicas, and that keeps the relays late. A child now pauses for three times its last direct round's latency.
 - A child's direct round outlived the relay's answer. After an outage, the retries of 311 children reached the replicas in one millisecond, and delayed every pin by 60 ms. It is now cancelled.
-- Pacing by the last round's latency made a coordinator's own stall delay its next round: p99.9 rose from 22 to 34 ms.
+- Pacing by the lower quartile of the latency reacted too little, and pacing by the last round's latency made a coordinator's own stall delay its next round: p99.9 rose from 22 to 34 ms.
 - Cheaper requests were not achieved. Replicas run C1, but AES-GCM takes only 4.0 µs for such a record there, against 1.4 with C2. A cell with C2 on the replicas saturated its three cores, and showed nothing.
 
 ## Rule changes and purges
