@@ -77,6 +77,9 @@ public interface TaskStatus {
     /** Returns whether the node has not mentioned the task for longer than such tasks take on healthy nodes. */
     boolean isQuiet(long nowNanos);
 
+    /** Returns whether the node's answer to a probe has taken over two round trips, although it may not count as silent yet. */
+    boolean isProbeLate(long nowNanos);
+
     /** Returns whether the task had more rows than its node could score, or rows that cost far more than estimated. */
     boolean exceededEstimate();
 }

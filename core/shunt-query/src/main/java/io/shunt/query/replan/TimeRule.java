@@ -70,13 +70,17 @@ public final class TimeRule implements ReplanRule {
     /**
      * Returns the elapsed time up to which a task's node stays valid. Within two steps, its worker returns the unfinished rows or reports
      * a harmful one by itself, and a copy would only repeat the finished rows or spread the harm. A sweep waits for the slowest of
-     * its parts, so those have only half a step. A usual latency counts for up to half of the available time, which leaves a copy the other half.
+     * its parts, so those have only a quarter of a step. A usual latency counts for up to half of the available time, which leaves a copy the other half.
      */
     private long computeValidNanos(TaskStatus task, long nowNanos) {
         long availableNanos = task.getElapsedNanos(nowNanos) + task.getSlackNanos(nowNanos);
         long usualNanos = Math.min(task.getUsualCopyNanos(), Math.max(task.getMeanCopyNanos(), availableNanos / 2));
         if (task.isPart()) {
-            return Math.max(usualNanos, config.getStepNanos(availableNanos) / 2);
+            return Math.max(usualNanos, config.getStepNanos(availableNanos) / 4);
+        }
+        if (task.getLongCallWorkNanos() == 0 && task.isProbeLate(nowNanos)) {
+            // The worker has stalled, so it returns no rows.
+            return usualNanos;
         }
         // In a busy pool most late tasks only queue, as their copies would.
         double utilization = task.getNode().getLoad().getUtilization();

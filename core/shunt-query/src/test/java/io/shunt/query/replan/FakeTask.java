@@ -29,6 +29,7 @@ final class FakeTask implements Reoptimizer.Target {
     long slownessNanos;
 
     boolean canBeRaced = true;
+    boolean isProbeLate;
     boolean quiet;
     boolean costly;
     int probeCount;
@@ -66,6 +67,11 @@ final class FakeTask implements Reoptimizer.Target {
     @Override
     public boolean canBeRaced() {
         return canBeRaced;
+    }
+
+    @Override
+    public boolean isProbeLate(long nowNanos) {
+        return isProbeLate;
     }
 
     @Override

@@ -94,12 +94,24 @@ class TimeRuleTest {
     }
 
     @Test
-    void duplicatesAPartAfterASixteenthOfItsTime() {
+    void duplicatesAPartAfterAQuarterOfAStep() {
         FakeTask task = createOverduePart();
         task.usualLatencyNanos = MILLISECOND;
 
-        assertThat(task.applyRule(rule, 62 * MILLISECOND)).isEmpty();
-        assertThat(task.applyRule(rule, 63 * MILLISECOND)).containsExactly(Trigger.TIME);
+        assertThat(task.applyRule(rule, 31 * MILLISECOND)).isEmpty();
+        assertThat(task.applyRule(rule, 32 * MILLISECOND)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void duplicatesAnOverdueBatchAtOnceIfItsProbeIsLateAndNoLongCallExplainsThat() {
+        FakeTask task = createOverdueTask(Lane.SCREEN);
+        task.usualLatencyNanos = MILLISECOND;
+        task.isProbeLate = true;
+        task.longCallWorkNanos = MILLISECOND;
+
+        assertThat(task.applyRule(rule, 2 * MILLISECOND)).isEmpty();
+        task.longCallWorkNanos = 0;
+        assertThat(task.applyRule(rule, 2 * MILLISECOND)).containsExactly(Trigger.TIME);
     }
 
     @Test

@@ -289,6 +289,12 @@ public final class HealthMonitor {
         return probedLinks.contains(linkById.get(node.getId()));
     }
 
+    /** Returns for how long a probe of {@code node} has been unanswered, or 0. */
+    long getProbeWaitNanos(NodeModel node, long nowNanos) {
+        Link link = linkById.get(node.getId());
+        return link != null && probedLinks.contains(link) ? nowNanos - link.contactedAtNanos : 0;
+    }
+
     public boolean isProbing() {
         return !probedLinks.isEmpty();
     }

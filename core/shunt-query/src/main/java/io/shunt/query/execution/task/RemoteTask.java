@@ -216,6 +216,12 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
     }
 
     @Override
+    public final boolean isProbeLate(long nowNanos) {
+        return tracker.getHealth().getProbeWaitNanos(node, nowNanos)
+                > 2 * getPool().getRoundTripNanos() + tracker.getConfig().tickNanos;
+    }
+
+    @Override
     public double getDelayNanos(Lane otherLane, long otherDueNanos, long nowNanos) {
         return 0;
     }
