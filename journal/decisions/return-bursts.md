@@ -11,6 +11,9 @@ Local figures are from three to eleven cores of a shared machine, with TLS and `
 
 | Cause | Evidence | Change | Result |
 | --- | --- | --- | --- |
+| **At its first write, each intake node sent several progress reports to every catalog replica,** one of them for each new writer. Pins waited behind those, so clients hedged, which made more writers | On the fleet, the first answered screens waited 84 ms for their pin. Those of the first 40 ms took 129 ms, against 15 later. The simulator shows the same: 136 ms in the first 50 ms, with 2,270 reports for each replica | The fleet's burst is 400 reports instead of 800 | Simulated: 88 ms. That build also had an hour's other changes |
+| | | A node lists the first four loops of its groups as writers in advance (`LikelyWriters`) | Simulated: 36 ms, and 11 instead of 36 ms from 100 to 200 ms. A start asks those loops too |
+| A replica built the message of all nodes' progress on its event loop, 20 times in a burst and then ten times a second | Read from the code | Its executor builds it | Not measured |
 | A coordinator listened without a warm-up if most others were down, although the rest answered every query | Its compilers took 100 to 170 ms/s beside queries. Those that got little traffic then began the synthetic rounds, whose blocking compilations stopped the real event loop | The short warm-up, if any other coordinator listens | See the next table |
 | The short warm-up's 120 sweeps stayed below C1's threshold of 200 calls | 550 methods were compiled in a returned coordinator's first 1.5 s | The threshold is 60 during those rounds | 2,100 more methods are compiled before the node listens, for 0.1 to 0.4 CPU seconds |
 | One failed step ended a warm-up, and C2 was then closed for good | 1 of 3 coordinators on a busy machine warmed up with 9 queries instead of 1,080, because a compilation outlasted the catalog's timeout of 3 s. It compiled 2,100 methods on its first traffic, against 700 | The rounds continue | None of the next 71 warm-ups was short |
@@ -43,7 +46,8 @@ By the compilation log, 3 of C2's 29 s went to the replicas' side of the catalog
 
 - **Full collections.** The fleet's 196 s match its 1,073 starts, each of which ends its warm-up with a collection of 0.2 s. [The scrubber](../bugs/verification-fills-old-generation.md) could cause more on a larger disk.
 - **The load generator.** It used twice its usual CPU time at the start, but the sends of two load machines were at most 13 ms late at p99.
-- **The cost models alone.** The simulator, which has neither compilers nor handshakes, missed 27 of 160,713 queries in a cold start at 160,000 scans/s.
+- **Cold code and round trips, for the start of the load.** With those changes the fleet still failed 49,000 queries at 160,000 scans/s, and 27 at 40,000.
+  The simulator had missed only 27 of 160,713 there, which made me dismiss it. Its latencies in windows of 50 ms would have shown the progress reports an hour earlier.
 - **TLS handshakes.** One takes a node's event loop 3 to 9 ms for a new certificate, whose signature Java verifies, and 1 ms for a known one. So the survivors of a zone's return spend little on them, and they were left on the loop.
   A starting coordinator of the fleet spends about 2 s, which its [slow start](coordinator-slow-start.md) has to cover.
 
@@ -51,10 +55,16 @@ By the compilation log, 3 of C2's 29 s went to the replicas' side of the catalog
 
 | Option | Why not |
 | --- | --- |
+| Delay or batch the reports of new writers | A start would then not ask a coordinator that has the only evidence of a rolled-back disk |
 | The full warm-up whenever one coordinator listens | Machines boot at different times after a power failure, so most coordinators would take 30 CPU seconds instead of 10 |
 | Listen as draining during the full warm-up, and cancel it if the peers are full | Its blocking compilations stop the real event loop too |
 | No C2 in the short warm-up, which saves 1.3 of 10 CPU seconds | Those methods would reach C2 on the first queries instead |
 | Pace C2 after a full warm-up too | 41 ms for the epochs above against 48, and a recall's loops would wait for their compilation |
+
+## The first read of the feed
+
+A warm-up now reads the feed, with a filter and over HTTP. The tester's case of a consumer that catches up sets one round of warm-up, and still missed 25 of 386 and 19 of 347 screens on three cores.
+A copy with the default warm-up and 12 groups instead of 24 missed 2 of 302, in its first 0.2 s. That copy did not run without the change, so its gain is not known.
 
 ## What stands in the way
 

@@ -29,7 +29,7 @@ public final class CoordinatorRouting {
     private static final double FULL_LOAD = 0.9;
 
     /** A choice ends after this many loops that answer, so that an overload does not spread a group over the fleet. */
-    private static final int MAX_LIVE_CANDIDATE_COUNT = 4;
+    public static final int MAX_LIVE_CANDIDATE_COUNT = 4;
 
     /** What a caller knows against a loop, mildest first. */
     public enum Penalty {

@@ -12,15 +12,13 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.StoreState;
-import io.shunt.protocol.wire.WriterList;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.store.ScanStore;
 import io.shunt.storage.store.StateFiles;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +38,7 @@ public final class ProgressWitness implements Component {
     private final StateFiles files;
     private final BackgroundExecutor executor;
     private final RateLimiter saveLimiter = new RateLimiter(SAVE_INTERVAL_NANOS, SAVE_BURST_SIZE);
-    private final Map<String, Map<Integer, GroupProgress>> progressByNodeId = new TreeMap<>();
-    private final Map<String, WriterList> writersByNodeId = new HashMap<>();
+    private final SortedMap<String, DiskProgress> progressByNodeId = new TreeMap<>();
 
     /** The queries that arrived before the files were read. */
     private final Map<String, Peer> waitingSenderByNodeId = new TreeMap<>();
@@ -81,17 +78,20 @@ public final class ProgressWitness implements Component {
 
     /** A group that {@code report} omits keeps its entry, and so does one for which a later report has arrived first. */
     private void recordProgress(String nodeId, DiskProgress report) {
+        DiskProgress known = getProgress(nodeId);
+        DiskProgress.Builder progress = known.toBuilder();
         if (report.hasWriters()) {
-            isDirty |= !report.getWriters().equals(writersByNodeId.put(nodeId, report.getWriters()));
+            progress.setWriters(report.getWriters());
         }
-        Map<Integer, GroupProgress> progressByGroupId = progressByNodeId.computeIfAbsent(nodeId, _ -> new TreeMap<>());
-        report.getProgressByGroupIdMap().forEach((groupId, progress) -> {
-            GroupProgress known = progressByGroupId.get(groupId);
-            if (known == null || PROGRESS_ORDER.compare(progress, known) > 0) {
-                progressByGroupId.put(groupId, progress);
-                isDirty = true;
+        report.getProgressByGroupIdMap().forEach((groupId, groupProgress) -> {
+            GroupProgress knownProgress = known.getProgressByGroupIdMap().get(groupId);
+            if (knownProgress == null || PROGRESS_ORDER.compare(groupProgress, knownProgress) > 0) {
+                progress.putProgressByGroupId(groupId, groupProgress);
             }
         });
+        DiskProgress merged = progress.build();
+        isDirty |= !merged.equals(known);
+        progressByNodeId.put(nodeId, merged);
     }
 
     private void finishLoad(List<StoreState> copies) {
@@ -105,15 +105,12 @@ public final class ProgressWitness implements Component {
 
     private void sendProgress(Peer intakeNode) {
         intakeNode.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setProgressReply(createProgress(intakeNode.getId())))
+                .setStorage(StorageMessage.newBuilder().setProgressReply(getProgress(intakeNode.getId())))
                 .build());
     }
 
-    private DiskProgress createProgress(String nodeId) {
-        DiskProgress.Builder progress =
-                DiskProgress.newBuilder().putAllProgressByGroupId(progressByNodeId.getOrDefault(nodeId, Map.of()));
-        Optional.ofNullable(writersByNodeId.get(nodeId)).ifPresent(progress::setWriters);
-        return progress.build();
+    private DiskProgress getProgress(String nodeId) {
+        return progressByNodeId.getOrDefault(nodeId, DiskProgress.getDefaultInstance());
     }
 
     private void saveChanges() {
@@ -129,11 +126,14 @@ public final class ProgressWitness implements Component {
             return;
         }
         isDirty = false;
-        StoreState.Builder builder = StoreState.newBuilder().setFormatVersion(StateFiles.ROW_FORMAT_VERSION);
-        progressByNodeId.keySet().forEach(nodeId -> builder.putProgressByNodeId(nodeId, createProgress(nodeId)));
-        StoreState state = builder.build();
+        // Pins wait for this loop, so the executor builds the message of all nodes.
+        SortedMap<String, DiskProgress> snapshot = new TreeMap<>(progressByNodeId);
         executor.submit(
                 () -> {
+                    StoreState state = StoreState.newBuilder()
+                            .setFormatVersion(StateFiles.ROW_FORMAT_VERSION)
+                            .putAllProgressByNodeId(snapshot)
+                            .build();
                     files.write(state);
                     return state;
                 },

@@ -3,6 +3,7 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.AcknowledgedProgress;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ final class RollbackDetector {
     private static final int MAX_REPORT_BURST_SIZE = 10;
 
     /** When the load starts, all intake nodes send their bursts at once, and pins wait behind them. */
-    private static final int FLEET_REPORT_BURST_SIZE = 800;
+    private static final int FLEET_REPORT_BURST_SIZE = 400;
     /** An unchanged report is repeated after this many intervals, for a witness that has missed it. */
     private static final int MAX_IDLE_INTERVAL_COUNT = 5;
 
@@ -41,7 +43,7 @@ final class RollbackDetector {
     /** How long a start waits for a coordinator whose connection has not failed. */
     private static final long COORDINATOR_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-    /** With more coordinator loops, a start asks only those that have written to this node. */
+    /** With more coordinator loops, a start asks only the {@link LikelyWriters} and those that have written to this node. */
     private static final int MAX_UNCONDITIONAL_QUERY_COUNT = 16;
 
     private final NodeContext context;
@@ -61,6 +63,7 @@ final class RollbackDetector {
     /** The coordinator loops that have got a log position from this process. */
     private final Set<String> writerIds = new LinkedHashSet<>();
 
+    private final LikelyWriters likelyWriters = new LikelyWriters();
     private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
     private final List<DiskProgress> peerProgress = new ArrayList<>();
     private List<String> coordinatorIds = List.of();
@@ -103,9 +106,15 @@ final class RollbackDetector {
     }
 
     /** {@code newCoordinatorIds} has an id for each event loop. */
-    void setCoordinatorIds(List<String> newCoordinatorIds) {
+    void setCoordinatorIds(List<String> newCoordinatorIds, Topology topology) {
         coordinatorIds = newCoordinatorIds;
         silentCoordinatorIds.retainAll(coordinatorIds);
+        if (coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT) {
+            likelyWriters.updateLoopIds(
+                    topology,
+                    coordinatorIds,
+                    replicas.stream().map(replica -> replica.group.getId()).toList());
+        }
     }
 
     /** Called when the segments are loaded. Runs {@code action} once a rollback that the witnesses know of is recorded. */
@@ -190,7 +199,9 @@ final class RollbackDetector {
         if (!canReport()) {
             return 0;
         }
-        if (writerIds.add(writerId) && coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT) {
+        if (writerIds.add(writerId)
+                && coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT
+                && !reportedProgress.getWriters().getLoopIdsList().contains(writerId)) {
             sendReport();
         }
         return store.getCommittedPosition();
@@ -268,7 +279,10 @@ final class RollbackDetector {
     /** Omits an incarnation that may not be durable, because the next start would take it for a forgotten one. */
     private DiskProgress createProgress() {
         DiskProgress.Builder progress = DiskProgress.newBuilder().setNodeId(context.nodeId());
-        progress.getWritersBuilder().addAllLoopIds(writerIds).addAllLoopIds(silentCoordinatorIds);
+        Stream.of(likelyWriters.getLoopIds(), writerIds, silentCoordinatorIds)
+                .flatMap(Collection::stream)
+                .distinct()
+                .forEach(progress.getWritersBuilder()::addLoopIds);
         for (GroupReplica replica : replicas) {
             if (replica.canAcknowledge()) {
                 progress.putProgressByGroupId(

@@ -243,7 +243,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                 .filter(loop -> loop.getRole() == NodeRole.COORDINATOR)
                 .map(Member::getId)
                 .toList();
-        rollbackDetector.setCoordinatorIds(coordinatorIds);
+        rollbackDetector.setCoordinatorIds(coordinatorIds, topology);
         Set<String> peerIds = new HashSet<>(coordinatorIds);
         replicaByGroupId.values().forEach(replica -> peerIds.addAll(GroupChanges.listParticipants(replica.group)));
         store.clocks.retainNodes(peerIds);

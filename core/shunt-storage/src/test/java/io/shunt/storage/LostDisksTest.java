@@ -4,9 +4,11 @@ import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.Assignment;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
@@ -19,6 +21,7 @@ import io.shunt.testkit.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -221,11 +224,31 @@ class LostDisksTest {
         assertThat(cluster.get(0).isReady()).isTrue();
     }
 
-    @Test
-    void asksOnlyTheCoordinatorsThatHaveWrittenInALargeCluster() {
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 2"})
+    void firstWriteNeedsAReportOfItsWriterOnlyIfThatIsUnlikely(boolean isWriterLikely, int expectedReportCount) {
+        addIdleCoordinators(isWriterLikely);
+        cluster.addWitness();
+        cluster.restartAll();
+        cluster.runFor(Duration.ofMillis(3_300));
+        List<String> reporterIds = new ArrayList<>();
+        cluster.network.observe((senderId, _, envelope) -> {
+            if (envelope.getStorage().hasProgressReport()) {
+                reporterIds.add(senderId);
+            }
+        });
+
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofMillis(50));
+
+        assertThat(reporterIds).filteredOn(TestCluster.getId(0)::equals).hasSize(expectedReportCount);
+    }
+
+    /** Adds 20 coordinators, and returns the leading ones of the group. */
+    private List<String> addIdleCoordinators(boolean isWriterLikely) {
         ClusterState.Builder state = cluster.topology.getState().toBuilder();
         IntStream.range(0, 20)
-                .forEach(index -> state.addMembersBuilder()
+                .forEach(index -> state.addMembersBuilder(isWriterLikely ? state.getMembersCount() : 0)
                         .setId("idle-" + index)
                         .setAddress("idle-" + index)
                         .setRole(NodeRole.COORDINATOR));
@@ -234,6 +257,20 @@ class LostDisksTest {
             SimulatedNode node = cluster.network.addNode("idle-" + index);
             node.start(cluster.topology, new QuorumWriter(node.getContext(), Runnable::run));
         }
+        List<String> likelyIds = new Assignment(state.build())
+                .listLoops(cluster.getGroup().getId()).stream()
+                        .limit(4)
+                        .map(Member::getId)
+                        .toList();
+        assertThat(likelyIds.contains(TestCluster.COORDINATOR_ID)).isEqualTo(isWriterLikely);
+        return likelyIds;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksOnlyTheLikelyAndTheActualWritersInALargeCluster(boolean isWriterLikely) {
+        Set<String> expectedIds = new HashSet<>(addIdleCoordinators(isWriterLikely));
+        expectedIds.addAll(List.of("catalog-0", TestCluster.COORDINATOR_ID));
         cluster.addWitness();
         cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), List.of("catalog-0"));
         Set<String> askedIds = new HashSet<>();
@@ -249,7 +286,7 @@ class LostDisksTest {
         });
 
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
-        assertThat(askedIds).containsOnly("catalog-0", TestCluster.COORDINATOR_ID);
+        assertThat(askedIds).isEqualTo(expectedIds);
     }
 
     /** The nodes are ready before the coordinator returns, and it has their next acknowledgements before their queries. */
