@@ -18,8 +18,11 @@ import java.util.concurrent.atomic.LongAdder;
  * measurements, converge on one share. See journal/decisions/screens-first.md.
  */
 public final class SweepThrottle {
-    /** Sweeps are refused while {@link ScreenDelayMeter} exceeds this. */
-    private static final double MAX_DELAY_SHARE = 0.4;
+    /** Refusals begin once {@link ScreenDelayMeter} exceeds this. A peak that the machines carry seldom does. */
+    private static final double START_DELAY_SHARE = 0.4;
+
+    /** They then keep the delay below this. */
+    private static final double MAX_DELAY_SHARE = 1.0 / 3;
 
     /** Above this delay, screens are about to miss, so the throttle does not wait for a second measurement. */
     private static final double URGENT_DELAY_SHARE = 0.7;
@@ -86,8 +89,9 @@ public final class SweepThrottle {
         }
         admittedShare = getAdmittedShare();
         // One measurement can be the backlog of a pause, which is over.
-        double lastingShare = admittedShare < 1 ? newDelayShare : Math.min(delayShare, newDelayShare);
-        admittedShare *= computeDecrease(lastingShare);
+        if (admittedShare < 1 || Math.min(delayShare, newDelayShare) > START_DELAY_SHARE) {
+            admittedShare *= computeDecrease(newDelayShare);
+        }
         delayShare = newDelayShare;
         recordedAtNanos = nowNanos;
     }
@@ -101,8 +105,7 @@ public final class SweepThrottle {
     public double getAdmittedShare() {
         long ageNanos = loop.nanoTime() - recordedAtNanos;
         double headroom = Math.max(0, 1 - delayShare / MAX_DELAY_SHARE);
-        double recoveringNanos =
-                Math.max(headroom * headroom * headroom * ageNanos, (double) (ageNanos - MAX_AGE_NANOS));
+        double recoveringNanos = Math.max(headroom * headroom * ageNanos, (double) (ageNanos - MAX_AGE_NANOS));
         return Math.min(1, admittedShare + recoveringNanos / RECOVERY_NANOS);
     }
 

@@ -37,9 +37,6 @@ final class GroupBalancer {
     /** At most this share of the machines are outliers, so that an overload cannot make a load balancer remove them all. */
     private static final double MAX_OUTLIER_SHARE = 1.0 / 3;
 
-    /** The delay of this share of the machines, and of at least one, is a local fault such as a slow rack. */
-    private static final double MAX_SLOW_MACHINE_SHARE = 1.0 / 4;
-
     private final Map<String, LoopLoad> loadByLoopId = new LinkedHashMap<>();
     private final Map<Integer, Long> settledAtNanosByGroupId = new HashMap<>();
     private double medianLoad;
@@ -87,6 +84,7 @@ final class GroupBalancer {
         return moves;
     }
 
+    /** Returns the median over the machines. The delay of fewer, or of one, is a local fault such as a slow rack or a stall. */
     private static double computeScreenDelayShare(Collection<List<LoopLoad>> machines) {
         double[] shares = machines.stream()
                 .mapToDouble(machine -> machine.stream()
@@ -95,7 +93,7 @@ final class GroupBalancer {
                         .orElseThrow())
                 .sorted()
                 .toArray();
-        int slowCount = Math.max(1, (int) (MAX_SLOW_MACHINE_SHARE * shares.length));
+        int slowCount = Math.max(1, (shares.length - 1) / 2);
         return shares.length == 0 ? 0 : shares[Math.max(0, shares.length - 1 - slowCount)];
     }
 

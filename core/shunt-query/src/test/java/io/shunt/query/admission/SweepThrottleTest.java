@@ -25,8 +25,8 @@ class SweepThrottleTest {
     private final SweepThrottle throttle = new SweepThrottle(new SimulatedEventLoop(scheduler), new Metrics());
 
     @Test
-    void refusesNothingAfterSingleHighMeasurements() {
-        recordDelayShares(1, 0.3, 1, 0, 0.7);
+    void refusesNothingBelowItsStartOrAfterSingleHighMeasurements() {
+        recordDelayShares(1, 0.4, 0.4, 1, 0, 0.7);
 
         assertThat(countRefusedSweeps(400)).isZero();
     }
@@ -34,7 +34,7 @@ class SweepThrottleTest {
     @Test
     void refusesAfterOneVeryHighMeasurementOnlyUntilTheNext() {
         recordDelayShares(0.8);
-        assertThat(countRefusedSweeps(400)).isBetween(700L, 800L);
+        assertThat(countRefusedSweeps(400)).isBetween(780L, 870L);
 
         recordDelayShares(0.3);
         assertThat(countRefusedSweeps(400)).isZero();
@@ -64,10 +64,10 @@ class SweepThrottleTest {
     @Test
     void refusesMoreWithEachHighMeasurementButNoLongSweep() {
         recordDelayShares(0.8, 0.8);
-        assertThat(countRefusedSweeps(400)).isBetween(700L, 800L);
+        assertThat(countRefusedSweeps(400)).isBetween(780L, 870L);
 
         recordDelayShares(0.8);
-        assertThat(countRefusedSweeps(400)).isBetween(910L, 960L);
+        assertThat(countRefusedSweeps(400)).isBetween(950L, 990L);
         assertThat(countRefusedSweeps(3_000)).isZero();
     }
 
@@ -82,9 +82,9 @@ class SweepThrottleTest {
     @Test
     void recoversSlowlyNearTheLimitAndWithinHalfASecondWhenNoLoopIsBusy() {
         recordDelayShares(0.8, 0.8, 0.3, 0.3, 0.3, 0.3, 0.3, 0);
-        assertThat(throttle.getAdmittedShare()).isCloseTo(0.28, within(0.01));
+        assertThat(throttle.getAdmittedShare()).isCloseTo(0.19, within(0.01));
 
-        recordDelayShares(0, 0);
+        recordDelayShares(0, 0, 0);
         assertThat(countRefusedSweeps(400)).isZero();
     }
 

@@ -192,7 +192,7 @@ class AssignmentTrackerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 6"})
+    @CsvSource({"2, 0", "3, 6"})
     void throttlesSweepsOnEveryLoopUnlessTheDelayIsLocal(int delayedCount, int expectedCount) {
         loops.subList(0, delayedCount).forEach(loop -> loop.screenDelayShare = 0.8f);
 
