@@ -12,3 +12,6 @@
 Seed 290003115, in which a coordinator kept work after the last query, passes with this fix and fails without it. Its cause was not traced, so the fix may only have changed the run.
 
 **Cost.** A sweep lists that group again. Its rows keep their scores and verdicts.
+
+**The seed, traced later.** It failed again on an intermediate build. It runs the `static` baseline, which never probes or repeats a silent read. One copy of a recall job's step waited for such a read,
+and was still running after its root had answered from another copy, presumably because the cancellation was lost. Such a part ends at its deadline of 60 s. That is unrelated to this bug.

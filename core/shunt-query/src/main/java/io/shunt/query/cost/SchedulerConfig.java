@@ -66,7 +66,7 @@ public final class SchedulerConfig {
 
         workersPerShard = tuning.takeCount("workers_per_shard", 24);
         shardsPerWorker = tuning.takeCount("shards_per_worker", 3);
-        readHedgeRatio = tuning.takeNumber("read_hedge_ratio", 1.25, 0);
+        readHedgeRatio = tuning.takeNumber("read_hedge_ratio", 2, 0);
         maxPageReadCount = tuning.takeCount("max_page_reads", 4);
         maxUnfinishedRowCount = tuning.takeCount("max_unfinished_rows", 8_192);
     }

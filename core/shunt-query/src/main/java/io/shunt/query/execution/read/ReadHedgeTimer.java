@@ -5,7 +5,7 @@ import io.shunt.query.cost.SchedulerConfig;
 
 /**
  * Decides when the first page of a list is late enough to ask further replicas. A sweep waits for the slowest of all its reads, so
- * that is soon after the median latency of this event loop's first pages. See journal/decisions/sweep-latency.md.
+ * that is a small multiple of the median latency of this event loop's first pages. See journal/decisions/sweep-latency.md.
  */
 public final class ReadHedgeTimer {
     /** A sweep with a distant deadline may be a large one, and can spare this share of its timeout. */
