@@ -69,4 +69,6 @@ A copy with the default warm-up and 12 groups instead of 24 missed 2 of 302, in 
 ## What stands in the way
 
 - A start costs a worker 7 to 10 CPU seconds, and a coordinator's full warm-up 30, of which C2 takes 21. A zone's return is therefore about 3,000 CPU seconds on machines that also serve queries. JDK 25 cannot store compiled code.
+- Each intake node still reports its first commit at once, which is the evidence for an idle cluster's last write. At 160,000 scans/s, the simulated fleet's first 50 ms take 81 ms at p50, and a tenth of it 22 ms, so those 400 reports are the likely cause.
+  No screen missed in that simulated second, and 12 of 92 sweeps were refused.
 - An epoch still costs each of 805 nodes 7 to 13 ms, a third of it for the witness file.
