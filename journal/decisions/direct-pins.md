@@ -63,6 +63,7 @@ A root therefore also waits for its last round's answer, for up to three interva
 | **8,000** | 4.5, 11, 19 | 9.1, 20, 25 | 10.8, 27, 34 | 16.4, 47, 60 | 7.2, 16, 19 | 26 |
 | 10,000, of which 8,500 for the roots of relays | | 9.9, 22, 26 | 11.1, 26, 34 | 21.5, 48, 57 | 6.8, 15, 19 | 32 |
 
+In simulated `larkspur` with stalls, the larger budget took the pin from 14.8 to 13.1 ms, and the screens' median from 18.6 to 17.0; other changes landed between the runs. `fleet-3200` missed none of 120,265 screens.
 At 336 coordinators the tail is now that of 0.5.0. What remains at 50 is a mean wait of 3.1 ms for the next round. Replicas that report their load could shorten it on fast machines; that was not built.
 
 ## What failed
