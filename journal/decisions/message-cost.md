@@ -43,6 +43,15 @@ Eight servers ran side by side, and each answered a small task 60 times a second
 
 **What stands in the way** is the number of exchanges, and a cold cache after each wake-up. At the peak the engine's CPU time matters less than [its wait for a core](time-slices.md).
 
+## C2 on catalog replicas
+
+Catalog replicas ran C1 alone, so that they return quickly. With direct pins they are on each screen's critical path, and on the fleet their loops ran for 274 ms/s and waited for 63.
+With C1 alone the exchange above takes 320 µs instead of 190, in two pairs. I had first dismissed this, because the catalog is only 3% of the engine.
+
+A replica of a new cluster now compiles its pin path before it listens, as other nodes do. Any other start still has one round of warm-up, and C2 follows on real traffic, [paced](fleet-restart.md) within one core.
+In the nine-node cell, the replica's loop fell from 390 to 188 µs for each pin. Those two runs were 20 minutes apart, and the unchanged intake loops fell by 25%, so the gain is **about 35%**.
+The cost is the full warm-up at a first start, during which the catalog waits for the other nodes anyway, and up to a fifth of a core for C2 after a restart.
+
 ## The fixes of 0.6.0
 
 Cells are ns for a row with warm caches: the best pass in each of three alternating runs, on a shared machine. The names are 3,665 of OFAC's entities as rules, and two companies of IEEE's OUI registry in each row.

@@ -49,3 +49,12 @@ Cells are ms/s, summed over a role's nodes. CPU time was the same to within 5%.
 
 The screens' p50 was 18.8 ms without the slices and 18.5 with them, and their p99 varied more between the spans than between the variants. No query missed.
 **The gain is smaller than the C program's.** Here four replicas wake at once on three cores, and so wait for one another. On the fleet, a group's replicas are on different machines.
+
+## On the fleet
+
+The machines were as idle as in the first table, but they were other machines, and many changes landed together. So this is no controlled comparison. Cells are ms/s of waiting, before and after.
+
+| Scans/s | Coordinator's loop | Catalog's loop, which ran a third longer | Intake node's loop | Its commit thread |
+| --- | --- | --- | --- | --- |
+| 160,000 | 74, 69 | 90, 104 | 41, 26 | 30, 25 |
+| 240,000 | 223, 156 | 189, 200 | 122, 77 | 61, 48 |

@@ -133,9 +133,11 @@ public final class NodeCommandLine {
 
     /** Within one core, C2 would take the queries' CPU time, so the node controls when it runs. */
     static List<String> getCompilerFlags(NodeRole role, double cores, boolean affordsC2) {
-        if (role == NodeRole.CATALOG) {
+        if (role == NodeRole.CATALOG && (cores > 1 || !affordsC2)) {
             // A short warm-up: queries may be waiting for this replica, and a slow pin goes to another one.
-            return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
+            return affordsC2
+                    ? List.of("-Dshunt.warmUpRounds=1")
+                    : List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=1");
         }
         if (cores <= 1 && !affordsC2) {
             return List.of("-XX:TieredStopAtLevel=1", "-Dshunt.warmUpRounds=40");

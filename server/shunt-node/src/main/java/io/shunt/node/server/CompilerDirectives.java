@@ -58,6 +58,14 @@ final class CompilerDirectives {
             "io/shunt/protocol/wire/Write*.*",
             "io/shunt/protocol/wire/Scan*.*");
 
+    private static final List<String> CATALOG_PATTERNS = List.of(
+            "java/util/*.*",
+            "com/google/protobuf/*.*",
+            "io/shunt/catalog/*.*",
+            "io/shunt/protocol/metrics/*.*",
+            "io/shunt/protocol/wire/Catalog*.*",
+            "io/shunt/protocol/wire/Pin*.*");
+
     /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
     private static final List<String> ROW_PATTERNS = List.of(
             "io/shunt/json/*.*",
@@ -114,6 +122,7 @@ final class CompilerDirectives {
         List<String> rolePatterns = switch (role) {
             case COORDINATOR -> COORDINATOR_PATTERNS;
             case INTAKE -> INTAKE_PATTERNS;
+            case CATALOG -> CATALOG_PATTERNS;
             default -> List.of("io/shunt/worker/*.*");
         };
         return Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream);

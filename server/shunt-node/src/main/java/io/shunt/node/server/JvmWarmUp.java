@@ -3,6 +3,7 @@ package io.shunt.node.server;
 import io.shunt.http.HttpWarmUp;
 import io.shunt.node.config.ClusterConfig;
 import io.shunt.node.config.MemberConfig;
+import io.shunt.protocol.wire.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,7 +39,8 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
     void runQuickRounds() throws IOException, InterruptedException {
         NodeClasses.initializeClasses();
         CompilerPacer.lowerC1Thresholds();
-        finishRounds(runQueries(Math.min(ROUND_COUNT, MAX_QUICK_ROUND_COUNT)));
+        // A slow pin goes to another replica.
+        finishRounds(runQueries(Math.min(ROUND_COUNT, member.role() == NodeRole.CATALOG ? 1 : MAX_QUICK_ROUND_COUNT)));
         CompilerPacer.restoreThresholds();
         startInBackground(CompilerPacer::paceProfiling);
     }

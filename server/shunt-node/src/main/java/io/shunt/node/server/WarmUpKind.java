@@ -13,6 +13,10 @@ enum WarmUpKind {
 
     /** {@code livePeerShare} is the share of the other nodes of {@code role} that listen. */
     static WarmUpKind select(NodeRole role, boolean isDiskNew, double livePeerShare) {
+        if (role == NodeRole.CATALOG) {
+            // Queries may be waiting for any replica but those of a new cluster.
+            return isDiskNew && livePeerShare == 0 ? FULL : QUICK;
+        }
         boolean isCoordinator = role == NodeRole.COORDINATOR;
         if (livePeerShare > 0.5) {
             // A worker's replica groups and shards lack it meanwhile, and compiled code is a small part of its CPU

@@ -16,6 +16,9 @@ final class WarmUpKindTest {
         "loss of most coordinators, COORDINATOR, false, 0.1, QUICK",
         "rolling restart, RULE, false, 0.9, QUICK",
         "rolling restart, COORDINATOR, false, 0.9, FULL",
+        "first start, CATALOG, true, 0, FULL",
+        "power failure, CATALOG, false, 0, QUICK",
+        "replaced disk beside a minority, CATALOG, true, 0.25, QUICK",
         "replaced disk, INTAKE, true, 1, QUICK"
     })
     void selectsTheWarmUp(
