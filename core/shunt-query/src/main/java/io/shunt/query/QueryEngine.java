@@ -269,7 +269,7 @@ public final class QueryEngine implements Component {
                 assignments.getSweepThrottle().admitSweep(request.message(), request.getTimeoutNanos());
             }
         } catch (ShuntException e) {
-            queries.reportRefusal(request);
+            queries.reportRefusal(request, e.getCode());
             throw e;
         }
     }

@@ -1,5 +1,7 @@
 package io.shunt.query.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Arrays;
 
 /** Measures the share of their timeouts that one loop's screens take, which shows a shortage of CPU time on any node that they pass. */
@@ -12,12 +14,16 @@ public final class ScreenDelayMeter {
     /** Fewer samples are kept for the next measurement. */
     private static final int MIN_SAMPLE_COUNT = 10;
 
+    /** A shorter timeout is mostly what a stalling client has left, and says nothing about this cluster. */
+    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+
     private final int[] countByBucket = new int[BUCKET_COUNT + 1];
     private int sampleCount;
 
-    /** Records a screen that was answered {@code elapsedNanos} after it was sent. One that failed counts with its whole timeout. */
+    /** Records a screen that took {@code elapsedNanos}. One that was shed counts with its whole timeout. */
     public void recordScreen(long elapsedNanos, long timeoutNanos) {
-        countByBucket[Math.clamp(Math.round((double) BUCKET_COUNT * elapsedNanos / timeoutNanos), 0, BUCKET_COUNT)]++;
+        double share = (double) elapsedNanos / Math.max(timeoutNanos, MIN_TIMEOUT_NANOS);
+        countByBucket[Math.clamp(Math.round(BUCKET_COUNT * share), 0, BUCKET_COUNT)]++;
         sampleCount++;
     }
 

@@ -189,8 +189,11 @@ public final class QueryTracker {
         }
     }
 
-    public void reportRefusal(ClientRequest request) {
-        recordScreenDelay(request, request.getTimeoutNanos());
+    public void reportRefusal(ClientRequest request, ErrorCode code) {
+        // Any other refusal is of a request that arrived late.
+        if (code == ErrorCode.OVERLOADED) {
+            recordScreenDelay(request, request.getTimeoutNanos());
+        }
         var timeline = RequestTimeline.createRefused(request.message(), request.getSentNanos(), request.arrivalNanos());
         observers.forEach(observer -> observer.onSlowRequest(timeline));
     }
@@ -201,7 +204,10 @@ public final class QueryTracker {
         long elapsedNanos = query.nanoTime() - query.request.getSentNanos();
         Failure failure = query.getFailure();
         boolean wasShed = failure != null && failure.getMessage().startsWith("cause=capacity");
-        recordScreenDelay(query.request, wasShed ? query.request.getTimeoutNanos() : elapsedNanos);
+        // A full loop keeps its input waiting for less than this. The rest is the stall of a client or of this node.
+        long waitNanos = Math.min(elapsedNanos - query.getElapsedNanos(), 2 * config.maxBatchNanos);
+        recordScreenDelay(
+                query.request, wasShed ? query.request.getTimeoutNanos() : waitNanos + query.getElapsedNanos());
         if (RequestTimeline.isSlow(query.request.message(), failure == null, elapsedNanos)) {
             RequestTimeline timeline = query.buildTimeline();
             if (timeline != null) {

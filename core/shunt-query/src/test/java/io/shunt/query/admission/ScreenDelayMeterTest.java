@@ -1,5 +1,6 @@
 package io.shunt.query.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -28,9 +29,18 @@ class ScreenDelayMeterTest {
         assertThat(meter.takeDelayShare()).isEqualTo(0.5);
     }
 
-    private void recordScreens(int count, long elapsedNanos) {
+    @Test
+    void discountsScreensThatArriveWithLittleTimeLeft() {
+        for (int index = 0; index < 20; index++) {
+            meter.recordScreen(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(20));
+        }
+
+        assertThat(meter.takeDelayShare()).isEqualTo(0.2);
+    }
+
+    private void recordScreens(int count, long elapsedMillis) {
         for (int index = 0; index < count; index++) {
-            meter.recordScreen(elapsedNanos, 200);
+            meter.recordScreen(MILLISECONDS.toNanos(elapsedMillis), MILLISECONDS.toNanos(200));
         }
     }
 }
