@@ -38,6 +38,7 @@ Other runs of the later build, with the scheduler's changes of the same day, and
 | --- | --- |
 | 12 processes at 1,200 scans/s lose a zone, which returns 23 s later | 1 of 60,292, before the return; 0 of 4,950 |
 | 18 processes at 1,600 scans/s are upgraded from 0.5.0, with its clients and no random faults. The run ended in the last of four batches | 0 of 99,942; 0 of 6,206 |
+| Those 18 processes all restart at once, under their limits and into the load | All for 13 s, and 296 screens at the first rule change, 16 s after the start. None in the next 54 s |
 
 So the burst of an earlier upgrade, whose screens mostly waited for a pin, did not recur, and its cause stays unknown. A batch with a coordinator takes 45 s, nearly all for its full warm-up.
 By the compilation log, 3 of C2's 29 s went to the replicas' side of the catalog and the storage, which a coordinator's C2 now leaves out.
