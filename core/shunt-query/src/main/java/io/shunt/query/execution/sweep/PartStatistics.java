@@ -22,8 +22,12 @@ final class PartStatistics {
         }
     }
 
-    /** Returns whether half of the parts have finished. */
-    boolean hasMedian() {
+    /** Returns whether few parts are left. If many are late, the cause is general, and their copies would add to it. */
+    boolean awaitsOnlyStragglers() {
+        return hasMedian() && partCount - finishedCount <= Math.max(1, partCount / 4);
+    }
+
+    private boolean hasMedian() {
         return medianLatencyNanos >= 0;
     }
 

@@ -139,7 +139,7 @@ public final class PartTask extends RemoteTask {
     /** A coordinator that has reported the part replans its tasks itself, and a copy would only join the same queues. */
     @Override
     public boolean canBeRaced() {
-        return source.getStatistics().hasMedian() && !wasReported();
+        return source.getStatistics().awaitsOnlyStragglers() && !wasReported();
     }
 
     @Override
@@ -160,10 +160,16 @@ public final class PartTask extends RemoteTask {
         return (long) (pool.getRoundTripNanos() + pool.predictDrainNanos(getWork()));
     }
 
-    /** The copy's rows run on many workers at once, so only the delay that they add to other queries counts. */
+    /**
+     * The copy's rows run on many workers at once, so only the delay that they add to other queries counts. Another batch
+     * waits for them only if the other workers of its sample are busy too.
+     */
     @Override
     public double estimateCopyPriceNanos() {
-        return super.estimateCopyPriceNanos() * (1 - 1 / getPoolPrice());
+        double utilization = tracker.getCostModel().getJoinPool().getUtilization();
+        return super.estimateCopyPriceNanos()
+                * (1 - 1 / getPoolPrice())
+                * Math.pow(utilization, tracker.getConfig().sampleSize - 1);
     }
 
     @Override
