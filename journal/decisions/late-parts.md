@@ -39,14 +39,32 @@ None of these runs is long enough to measure a miss rate of 0.01%.
 
 The shipped share is 1/32, between the two measured ones.
 
-At the peak: `peak-cell` for 15 s with a slow rack, a paused rack and stalls of 3%, on three seeds.
+At the peak: `peak-cell` for 15 s with a slow rack, a paused rack and stalls of 3%. The three rules are the race, the early copy of a batch, and a silent home's wait for the price of a copy.
 
-| | Screens missed, of 359,743 | Sweeps missed, of 4,488 | Work ratio |
+| Queries missed, for each seed of 121,000 | Without the three rules | With them |
+| --- | --- | --- |
+| Before the lower price below | 301, 110, 18 | 69, 74, 19 |
+| After it, on a later build | 165, 111, 141, 1, 19, 51, 4, 621 | 507, 175, 579, 9, 72, 37, 4, 459 |
+| Beyond the capacity: `stalling-machines` at 17,000 scans/s, without the early copy | 1,853, 1,286, 904 | 3,681, 802, 918 |
+
+The sampled misses come in bursts, when one of the five coordinators pauses, and the sign changes between builds. These runs show no gain at the peak, and do not rule out a loss. In the last four seeds of the second row, which kept
+their counters, sweeps joined 53,195 rows without the rules and 50,823 with them, and about 250 moves for health became moves for time.
+
+### On the fleet
+
+One run each at the brief's load, on different machines. The second build also has the shorter batch intervals, the hedged reads and the parts that start before the pin, so the gain is theirs too.
+
+| Build | Stolen time | Sweeps missed, of 15,051 | p50, p99 |
 | --- | --- | --- | --- |
-| No race, no early copy of a batch, and a silent home's part moves at once | 176 | 253 | 0.233 |
-| With the three, of which the last waits for the copy's price | 82 | 80 | 0.232 |
+| 0.5.0 | 7% | 28 | 97, 299 |
+| daf0ab62, with races from 1/16 of the timeout | 13% | 0 | 55, 127 |
 
-One seed makes most of that difference. Beyond the capacity (`stalling-machines` at 17,000 scans/s, where 70% of the sweeps are refused), the three seeds missed 1,853, 1,286 and 904 queries without the race and the wait, and 3,681, 802 and 918 with them. So the peak shows no clear cost or gain.
+In half of that run's sweeps, a copy finished last. The median part took 11 ms, a race began after 37, and its copy took 13. **The price held it back, and not the least wait:** it assumed one queue, in which every batch waits behind the copy's rows.
+A batch chooses among three workers, so the price now has the factor of the utilization squared. By those traces, races then begin after about 23 ms, for 7% of the parts. That is a prediction.
+In the simulator, whose stalls are shorter, p50 and p99 went from 24.4 and 60 to 23.8 and 58 ms, for 2% more stand-in work.
+
+A simulated cold start of 150 coordinators had up to 73 further tasks in a sweep of 100 parts. A race now also waits until at most a quarter of the parts are unfinished. That has no measurement of its own.
+After that start, those 150 coordinators of half a core, stalled 5% of the time, missed none of 975 sweeps, with a p50 of 63 ms and a p99 of 163.
 
 ## Wrong guesses
 
@@ -65,6 +83,7 @@ One seed makes most of that difference. Beyond the capacity (`stalling-machines`
 
 ## What stands in the way
 
+- **Homes on the worst machines.** On the fleet, the machines lost up to 38% of their time, and the three slowest homes took 34 to 42 ms for one part in ten. A race cannot end before about 36 ms. A p50 of 35 ms needs those homes to give up their groups, which they do only from stalls of a quarter of the time.
 - **A stalled root** costs its sweep the client's hedge delay, an eighth of the timeout. In a run with three times the faults, those were most of the sweeps of over 130 ms.
 - **A rule change.** Every coordinator fetches the same delta at once, after a pin of its own. If that takes over an eighth of the timeout, the workers join the rows again, and many still lack the version. Those sweeps took up to 134 ms.
 - **`coordinators-killed`** missed nothing at the kill in one simulated seed. In another, one of the four survivors paused just after it, the others stayed full, and they refused sweeps for seconds. No copy starts on a full coordinator.
