@@ -126,6 +126,11 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     @Override
+    public long getRoundDelayNanos() {
+        return requireNonNull(relay).getRoundDelayNanos();
+    }
+
+    @Override
     public void forward(
             CatalogRequest request, TokenGrant grant, long timeoutNanos, Consumer<CatalogResponse> onResponse) {
         boolean awaitsRestore = getStableTopology().getState().getLineage().getAwaitsRestore();

@@ -12,6 +12,11 @@ public interface VersionPinner {
      */
     Cancellable requestPin(PinListener listener);
 
+    /** Returns the least time for which the pinner would delay a round that is requested now, to pace the catalog's load. */
+    default long getRoundDelayNanos() {
+        return 0;
+    }
+
     /** Returns {@link TokenLease#isValid}. Without a lease, a request must store nothing before its pin. */
     boolean hasTokenLease();
 }

@@ -142,6 +142,7 @@ public final class QueryEngine implements Component {
                 metrics,
                 loop.random());
         pins = new PinRounds(pinner, loop, pin -> onTopology(pin.topology()));
+        pins.setDelayedStartListener(this::scheduleDispatch);
         refusals = new RefusalSender(loop, pins);
         queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);

@@ -100,8 +100,7 @@ public final class PinRelay {
 
     /** An answer can shorten the interval, so a wait beyond the shortest one is reviewed. */
     private void scheduleStart() {
-        long reviewNanos = lastRoundNanos + extendInterval(upstream.getMinIntervalNanos()) - loop.nanoTime();
-        long delayNanos = Math.clamp(computeWaitNanos(), 0, Math.max(reviewNanos, REVIEW_INTERVAL_NANOS));
+        long delayNanos = Math.clamp(computeWaitNanos(), 0, Math.max(computeMinWaitNanos(), REVIEW_INTERVAL_NANOS));
         loop.schedule(delayNanos, () -> {
             if (computeWaitNanos() > 0) {
                 scheduleStart();
@@ -109,6 +108,15 @@ public final class PinRelay {
                 startSharedRound();
             }
         });
+    }
+
+    /** Returns the shortest time until the next round. Slow replicas can delay it further. */
+    public long getRoundDelayNanos() {
+        return Math.max(0, computeMinWaitNanos());
+    }
+
+    private long computeMinWaitNanos() {
+        return lastRoundNanos + extendInterval(upstream.getMinIntervalNanos()) - loop.nanoTime();
     }
 
     private long computeWaitNanos() {

@@ -9,7 +9,13 @@ final class BatchTimer {
 
     /** Adds a query that may wait for {@code maxDelayNanos}, and returns when its batch leaves. */
     long addQuery(long intervalNanos, long maxDelayNanos, long nowNanos) {
-        dueNanos = Math.min(dueNanos, Math.clamp(firedNanos + intervalNanos, nowNanos, nowNanos + maxDelayNanos));
+        return addQuery(intervalNanos, /* minDelayNanos= */ 0, maxDelayNanos, nowNanos);
+    }
+
+    /** Like {@link #addQuery(long, long, long)}, for a query that gains nothing if it leaves within {@code minDelayNanos}. */
+    long addQuery(long intervalNanos, long minDelayNanos, long maxDelayNanos, long nowNanos) {
+        long delayNanos = Math.max(firedNanos + intervalNanos - nowNanos, minDelayNanos);
+        dueNanos = Math.min(dueNanos, nowNanos + Math.min(delayNanos, maxDelayNanos));
         return dueNanos;
     }
 

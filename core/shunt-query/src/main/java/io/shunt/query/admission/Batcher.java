@@ -2,6 +2,7 @@ package io.shunt.query.admission;
 
 import io.shunt.protocol.ScanWriter;
 import io.shunt.query.cost.CostModel;
+import io.shunt.query.cost.Estimates;
 import io.shunt.query.cost.SchedulerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class Batcher {
     private ScheduledWrite nextWrite = new ScheduledWrite();
     private int storeCount;
     private double loopLoad;
+    private double meanPinDelayNanos;
 
     /** {@code queryCount} returns the number of running queries. */
     public Batcher(
@@ -96,6 +98,19 @@ public final class Batcher {
         return (long) (ROW_DELAY_SHARE * getIntervalNanos());
     }
 
+    /** Returns the shortest running time of a batch of screens' rows. Shorter ones would only wait longer for their pin. */
+    public double getMinScreenBatchNanos() {
+        return meanPinDelayNanos;
+    }
+
+    /**
+     * Returns the time until the next pin round of a large cluster. No screen ends before its pin, so writes and rows
+     * leave with that round, unless too few queries run to share them.
+     */
+    private long getPinDelayNanos() {
+        return getIntervalNanos() >= config.tickNanos ? pins.getRoundDelayNanos() : 0;
+    }
+
     /** Returns the longest wait for the write of a query with this timeout. */
     public long getMaxDelayNanos(long timeoutNanos) {
         return Math.min(config.maxBatchDelayNanos, (long) (WRITE_TIMEOUT_SHARE * Math.max(0, timeoutNanos)));
@@ -110,8 +125,11 @@ public final class Batcher {
     /** Returns until when a screen's rows wait for a full batch. Busy join workers are worth a longer wait. */
     public long scheduleRows(int rowCount, long timeoutNanos, long nowNanos) {
         pacer.recordScreenedRows(rowCount);
+        long pinDelayNanos = getPinDelayNanos();
+        meanPinDelayNanos = Estimates.updateSlow(meanPinDelayNanos, (double) pinDelayNanos);
         double share = ROW_DELAY_SHARE * (1 + model.getJoinPool().getUtilization());
-        return rowTimer.addQuery(getRowIntervalNanos(), (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
+        return rowTimer.addQuery(
+                getRowIntervalNanos(), pinDelayNanos, (long) (share * getMaxDelayNanos(timeoutNanos)), nowNanos);
     }
 
     /** Schedules the next flush of {@link #getWriter}, and returns its time. A full batch of rows saves nothing by waiting. */
@@ -126,7 +144,10 @@ public final class Batcher {
         long slackNanos = (long) (WRITE_SLACK_RATIO * (joinLatency.getMedianNanos() - writeNanos));
         long minIntervalNanos = isPaced() ? Math.max(writeNanos / CONCURRENT_WRITE_COUNT, slackNanos) : 0;
         nextWrite.setSendNanos(writeTimer.addQuery(
-                Math.max(getIntervalNanos(), minIntervalNanos), getMaxDelayNanos(timeoutNanos), nowNanos));
+                Math.max(getIntervalNanos(), minIntervalNanos),
+                getPinDelayNanos(),
+                getMaxDelayNanos(timeoutNanos),
+                nowNanos));
         return nextWrite;
     }
 

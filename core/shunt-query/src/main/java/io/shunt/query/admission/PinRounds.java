@@ -33,6 +33,7 @@ public final class PinRounds {
 
     private List<Caller> unsentCallers = new ArrayList<>();
     private @Nullable Pin newestPin;
+    private Runnable delayedStartListener = () -> {};
     private long nextRound;
     private List<String> closedStations = List.of();
     private long closedStationsEpoch;
@@ -96,6 +97,7 @@ public final class PinRounds {
 
         @Override
         public void onDelayedStart() {
+            delayedStartListener.run();
             flush();
         }
 
@@ -166,6 +168,16 @@ public final class PinRounds {
             unansweredRounds.add(round);
             round.request = pinner.requestPin(round);
         }
+    }
+
+    /** See {@link VersionPinner#getRoundDelayNanos}. */
+    long getRoundDelayNanos() {
+        return pinner.getRoundDelayNanos();
+    }
+
+    /** {@code listener} runs whenever a round starts after such a delay. */
+    public void setDelayedStartListener(Runnable listener) {
+        delayedStartListener = listener;
     }
 
     /** Returns for how long the oldest running round has gone unanswered. */

@@ -27,6 +27,7 @@ class BatcherTest implements VersionPinner, ScanWriter {
     private final LoadMeter loadMeter = new LoadMeter(loop, CONFIG, () -> false);
     private int queryCount = 100;
     private int pinRoundCount;
+    private long roundDelayNanos;
     private final Batcher batcher = new Batcher(CONFIG, createCostModel(), loadMeter, pins, this, () -> queryCount);
 
     /** Sends a write and a pin round at {@link #START_NANOS}, after joins of 15 ms and writes of 4 ms. */
@@ -54,6 +55,27 @@ class BatcherTest implements VersionPinner, ScanWriter {
         batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS + CONFIG.tickNanos);
 
         assertThat(write.getSendNanos()).isEqualTo(START_NANOS + CONFIG.tickNanos);
+    }
+
+    @Test
+    void sendsWritesAndRowsWithADelayedPinRound() {
+        recordLatencies(4, 4);
+        roundDelayNanos = 7 * MILLISECOND;
+
+        assertThat(batcher.scheduleScreenWrite(TIMEOUT_NANOS, START_NANOS).getSendNanos())
+                .isEqualTo(START_NANOS + roundDelayNanos);
+        for (int index = 0; index < 100; index++) {
+            assertThat(batcher.scheduleRows(1, TIMEOUT_NANOS, START_NANOS)).isEqualTo(START_NANOS + roundDelayNanos);
+        }
+        assertThat(batcher.getMinScreenBatchNanos()).isBetween(6.9 * MILLISECOND, 7.0 * MILLISECOND);
+    }
+
+    @Test
+    void limitsTheWaitForAPinRoundByTheTimeout() {
+        roundDelayNanos = 24 * MILLISECOND;
+
+        assertThat(batcher.scheduleScreenWrite(60 * MILLISECOND, START_NANOS).getSendNanos() - START_NANOS)
+                .isLessThanOrEqualTo(10 * MILLISECOND);
     }
 
     @Test
@@ -121,6 +143,11 @@ class BatcherTest implements VersionPinner, ScanWriter {
             batcher.recordJoinLatency(joinMillis * MILLISECOND);
             batcher.recordWriteLatency(writeMillis * MILLISECOND);
         }
+    }
+
+    @Override
+    public long getRoundDelayNanos() {
+        return roundDelayNanos;
     }
 
     @Override

@@ -216,6 +216,9 @@ public final class RowScheduler {
                         prefersLongBatches(queue)
                                 ? config.getMaxBatchNanos(head.pipeline.getTimeoutNanos())
                                 : maxBatchNanos);
+        if (lane == Lane.SCREEN) {
+            batchNanos = Math.max(batchNanos, Math.min(batcher.getMinScreenBatchNanos(), (double) maxBatchNanos));
+        }
         double queuedNanos = pool.predictRunNanos(
                 fragment.hasJoin() ? queue.getWork() : queue.getWork().withoutJoin());
         if (queuedNanos < batchNanos && queue.awaitsMoreRows(nowNanos)) {
