@@ -57,6 +57,37 @@ At most two writes are in flight at the median write latency, so slow or distant
 
 One real run of 35 processes had a machine that others had filled: threads waited for a core 58% of the time, and the hypervisor took 15%. Each replica then got 45 writes a second, so that machine did count as full. Its latencies mean nothing.
 
+## On the fleet
+
+Commit daf0ab62 had all of the above, and that day's changes to pins, sweeps and clients, so these runs do not separate their gains. Each row is one run. The machines differed: the hypervisor took 7% and 13% at the brief's load.
+
+| Load | Release | Screens: p50, p99, ms | Write sent, joined, stored, pinned, answered, ms | Engine µs for each scan | Packets/s |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 scans/s | 0.5.0 | 30.9, 71.7 | 12.5, 20.4, 20.8, 19.5, 26.9 | 796 | 116,000 |
+| | daf0ab62 | 15.3, 62.0 | 1.5, 6.2, 7.6, 11.5, 12.4 | 2,044 | 321,000 |
+| 160,000 | 0.5.0 | 37.3, 94.8 | | | |
+| | daf0ab62 | 29.3, 88.1 | | | |
+
+**Writes and joins were then too eager.** They took 57,000 and 37,000 exchanges a second, nearly one join task for each row, and then waited 4 to 5 ms for the pin, whose rounds are paced for the catalog's sake.
+The simulated cell had hidden that: its five coordinators pin without pacing, and its costs gave them less spare time than real ones have.
+
+These runs are `larkspur` at full size for 1.2 to 1.5 s, simulated with calibrated costs, a round trip of 2 ms, and 56 hosts that lose 3 to 25%. Pin rounds became more frequent between the two halves, from every 8.3 ms to every 6.25.
+
+| Variant | p50, p99, ms | Writes/s | Join tasks/s | Engine µs for each scan |
+| --- | --- | --- | --- | --- |
+| As on the fleet, with the pin's later corrections | 10.7, 34.0 | 62,900 | 28,800 | 1,549 |
+| A batch of rows runs for twice the time by which joins end before the pin | 10.6, 34.0 | 62,700 | 21,200 | 1,456 |
+| That, and writes wait for 1.5 times their own such time | 11.1, 34.3 | 54,600 | 20,200 | 1,366 |
+| **Writes and rows leave with the pin round, and a batch runs for the mean wait for it** | 9.8, 31.7 | 44,200 | 18,900 | 1,295 |
+
+Independent timers make a screen wait for the worst of three. With one departure it waits once, so the same latency takes fewer messages.
+
+## What stands in the way
+
+- **The p99 of 50 ms.** In the slowest 1% of the fleet's screens, 52 of 86 ms passed outside the coordinator that answered: on paused coordinators before the client's hedge, and on stalled load machines. That coordinator's own p99 was 35.5 ms.
+- **CPU time.** A write costs a replica about 0.66 ms, and a group's screens come 5 ms apart. By arithmetic, writing with every second round would save a further fifth of the engine's time, and add 3 ms at p50 and 6 at p99. It was not built.
+- **`screens-only`** keeps its workers 88% busy, so it has no spare time, and its [earlier limit](screen-window.md#what-remains) stands.
+
 ## Rejected
 
 | Option | Result |
