@@ -44,6 +44,37 @@ These were not measured by themselves, and each has a case in `HedgeAdmissionTes
 - With headroom, leaving a silent loop needs no budget. Clients whose home stalls often had spent theirs on stalls that ended just before the copy's answer.
 - With headroom, a screen in the second half of its timeout does not wait for another one's copy.
 
+## Loops that stall at times
+
+`StallMonitor` makes a loop report the highest load while stalls take a quarter of its time. When most candidates were such loops, a paused home's queries again got no copy, although those loops were idle and answered pings.
+`own_load` now leaves that flag out. Roots use it for a part whose coordinators are all silent, and a flagged root reports progress, so that a sweep does not hop among flagged roots.
+
+*Stalls, harder* pauses coordinators 10% of the time for 50 to 600 ms and 15% for 4 to 100 ms, and slows one rack tenfold at times. It has 96,037 screens and 1,761 sweeps. The engine has the other changes of release 0.6.0 up to
+"Keep a recall job's rows out of the cache", or in the first three rows a few fewer. Cells are missed screens; missed sweeps, of seeds 1 to 3.
+
+| Option | Stalls, harder | Busy |
+| --- | --- | --- |
+| Before | 184; 74 | 69; 125. Six more seeds: 534; 437 |
+| `own_load` without the flag | 12; 59 | 195; 200. Six more seeds: 506; 444 |
+| The same, and hedges skip any number of full loops | 11; 85 | 425; 431 |
+| Roots use `own_load` for every copy | 19; 15 | |
+| The same, also for silence, and flagged roots report progress | 17; 8 | Six seeds: 119; 520, against 443; 462. The work ratio rose from 0.60 to 0.67 |
+| **Roots use it only for a silent part, and flagged roots report progress** | **20; 8** | 212; 199, with a work ratio of 0.58 |
+
+The fifth row also refused 74% of the sweeps in *full* instead of 63%, so it was not adopted.
+
+## On the fleet
+
+With the first change and the release's other ones (daf0ab62), on machines that lost 12.7% of their CPU time, the eight load machines that kept their schedule missed none of 2,064,241 screens. The other four missed 78, of which 75 in one stall of one load machine.
+That run does not separate this change from the others. Clients hedged 1.0% of their queries, and were denied 76 retries.
+
+## What stands in the way
+
+- A stall of the client's own machine that lasts for most of a deadline. No copy leaves it.
+- Near the coordinators' capacity, a substitute that takes a whole group becomes full, and passes both groups on. That is most of what *busy* still misses, and what `coordinators-killed` misses with `--costs fleet`: 0, 992 and 1,744 queries
+  in three seeds, nearly all screens among them in the 0.9 s after the kill. With the calibrated costs it misses none.
+- A screen's p99 was 58 ms on those eight load machines, and 48 ms on the best. About 1% of screens are hedged, after at least 30 ms. An earlier hedge was not tried: the p90 is 27 ms, so it would copy a tenth of them.
+
 ## Costs
 
 Five bytes in each reply. The work ratio was 0.840 and 0.839 in *stalls*, and 0.555 and 0.592 in *full*, where more queries are answered.

@@ -379,7 +379,9 @@ public final class QueryEngine implements Component {
             reviewBacklogs(nowNanos);
         }
         health.checkProbes(nowNanos);
-        queries.tick(getStatus().getLoad() <= CoordinatorRouting.STALLING_LOAD, nowNanos);
+        queries.tick(
+                Math.max(getStatus().getOwnLoad(), loadMeter.getExternalLoad()) <= CoordinatorRouting.STALLING_LOAD,
+                nowNanos);
         tasks.reviewTasks(nowNanos);
         scheduleDispatch();
     }
@@ -420,7 +422,7 @@ public final class QueryEngine implements Component {
             double minLoad = overload.isShedding(nowNanos) ? CoordinatorRouting.OVERLOAD : 0;
             status = CoordinatorStatus.newBuilder()
                     .setLoad((float) Math.max(minLoad, loadMeter.getLoad(nowNanos)))
-                    .setOwnLoad((float) Math.max(minLoad, loadMeter.getOwnLoad(nowNanos)))
+                    .setOwnLoad((float) Math.max(minLoad, loadMeter.getMeasuredLoad(nowNanos)))
                     .setPeerLoad(assignments.getPeerLoad())
                     .setDeferredShare((float)
                             slowStart.updateDeferredShare(pins.findNewestPin(), loadMeter.getLoad(nowNanos), nowNanos))

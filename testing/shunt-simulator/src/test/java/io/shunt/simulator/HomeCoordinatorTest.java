@@ -144,6 +144,19 @@ class HomeCoordinatorTest {
     }
 
     @Test
+    void queriesOfAPausedCoordinatorMoveToOneThatKeepsStallingBriefly() {
+        Report report = simulate(
+                Map.of(),
+                /* reuseCacheMib= */ 16,
+                Map.of("duration_s", "4", "cluster.coordinators", "2", "report_windows", "[]", "faults", """
+                [{"kind": "pause", "target": {"role": "coordinator", "rack": 0}, "at_s": 0, "for_s": 0.025,
+                  "repeat": {"count": 66, "every_s": 0.06}},
+                 {"kind": "pause", "target": {"role": "coordinator", "rack": 1}, "at_s": 3, "for_s": 0.5}]"""));
+
+        assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
+    }
+
+    @Test
     void restartedCoordinatorRegainsItsStationsWithoutLosingReuse() {
         Report report = simulate(Map.of(), /* reuseCacheMib= */ 16, Map.of("duration_s", "6", "faults", """
                 [{"kind": "kill", "target": {"role": "coordinator", "count": 1}, "at_s": 0, "restart_after_s": 0.5,

@@ -77,6 +77,10 @@ public final class LoadMeter {
         externalLoad = Math.min(MAX_LOAD, load);
     }
 
+    public double getExternalLoad() {
+        return externalLoad;
+    }
+
     /** Returns the load that callers see. It includes trouble outside the loop, and remembers a peak. */
     public double getLoad(long nowNanos) {
         sampleLoad(nowNanos);
@@ -99,6 +103,16 @@ public final class LoadMeter {
         return ownLoad;
     }
 
+    /** Like {@link #getOwnLoad}, but without the stalls of the last seconds. Between those, the loop can answer a copy. */
+    public double getMeasuredLoad(long nowNanos) {
+        sampleLoad(nowNanos);
+        return cpuProbe.isStarved() ? MAX_LOAD : computeMeasuredLoad();
+    }
+
+    private double computeMeasuredLoad() {
+        return Math.min(MAX_LOAD, Math.max(busyShare - elasticLoad, stallShare / FULL_LOAD_STALL_SHARE));
+    }
+
     /** Returns the share of the time that the event loop needs for its queries. It includes waits for a core, but no idle stall. */
     public double getBusyShare(long nowNanos) {
         sampleLoad(nowNanos);
@@ -113,7 +127,7 @@ public final class LoadMeter {
             stallShare *= retainedShare;
             ownLoad = cpuProbe.isStarved() || (stallMonitor.isStalling() && hasCalmPeers.getAsBoolean())
                     ? MAX_LOAD
-                    : Math.min(MAX_LOAD, Math.max(busyShare - elasticLoad, stallShare / FULL_LOAD_STALL_SHARE));
+                    : computeMeasuredLoad();
             peakLoad = Math.max(ownLoad, peakLoad * Math.exp(-elapsedNanos / PEAK_MEMORY_NANOS));
             sampledAtNanos = nowNanos;
             sampledBusyNanos = loop.getBusyNanos();

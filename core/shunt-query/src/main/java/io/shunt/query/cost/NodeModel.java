@@ -126,6 +126,16 @@ public final class NodeModel {
         return failedSinceNanos >= 0;
     }
 
+    /** Returns a coordinator's present load, while its utilization remembers a peak. */
+    public double getOwnLoad() {
+        return load.hasOwnLoad() ? load.getOwnLoad() : load.getUtilization();
+    }
+
+    /** Like {@link #isUsable}, but also true for a node that answers promptly between its stalls. */
+    public boolean isAnswering() {
+        return !suspect && !late && !load.getDraining() && (isDrainIgnored || !member.getDraining());
+    }
+
     public boolean isUsable() {
         return isHealthy() && (isDrainIgnored || !member.getDraining());
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
@@ -113,7 +114,7 @@ final class ExchangeSource {
         NodeModel node = selectCoordinator(nowNanos);
         PartTask task = tasks.getLast();
         if (!isObsolete()
-                && hasSpareCapacity(node)
+                && canTakeCopy(node)
                 && countRunningTasks() < MAX_RUNNING_TASK_COUNT
                 && !(task.isExpectedToFinish() && runsOnMachineOf(node))) {
             startTask(node, nowNanos);
@@ -185,7 +186,7 @@ final class ExchangeSource {
             return;
         }
         NodeModel node = selectCoordinator(nowNanos);
-        if (hasSpareCapacity(node) || (countRunningTasks() == 0 && !node.isSuspect())) {
+        if (canTakeCopy(node) || (countRunningTasks() == 0 && !node.isSuspect())) {
             // On a coordinator that still runs the part, the new task attaches to it.
             startTask(node, nowNanos);
         }
@@ -213,6 +214,16 @@ final class ExchangeSource {
             }
             original.tracker.cancelTask(original, nowNanos);
         }
+    }
+
+    /** A part whose coordinators are all silent also goes to one that has stalled or been full lately, but is not now. */
+    private boolean canTakeCopy(NodeModel node) {
+        return hasSpareCapacity(node)
+                || (node.isAnswering()
+                        && CoordinatorRouting.hasSpareCapacity(node.getOwnLoad())
+                        && tasks.stream()
+                                .noneMatch(task -> task.getState() == TaskStatus.State.RUNNING
+                                        && task.getNode().isAnswering()));
     }
 
     private static boolean hasSpareCapacity(NodeModel node) {

@@ -63,6 +63,7 @@ public final class PartTask extends RemoteTask {
     public static WorkerLoad toNodeLoad(CoordinatorStatus status) {
         return WorkerLoad.newBuilder()
                 .setUtilization(status.getLoad())
+                .setOwnLoad(status.hasOwnLoad() ? status.getOwnLoad() : status.getLoad())
                 .setDraining(status.getDraining())
                 .setDeferredShare(status.getDeferredShare())
                 .build();
