@@ -63,6 +63,14 @@ These were not measured by themselves, and each has a case in `HedgeAdmissionTes
 
 The fifth row also refused 74% of the sweeps in *full* instead of 63%, so it was not adopted.
 
+## A client's first screens
+
+When load began at 160,000 scans/s, the fleet failed 49,000 queries in 1.5 s. The clients were on schedule to within 55 ms, and the workers and then the pins were late. But in the first 0.3 s many screens had three or four attempts.
+A client's usual latency started at 0 and rose by at most 2 ms with each answer, so it hedged after 30 ms, and the first change above took that for headroom.
+
+The estimate is now the plain mean of the first 16 answers. Before the first answer, the retry reserve does not grow with the running calls.
+Simulated, with coordinators slowed fourfold and rows 1.6 times as costly for the first 0.4 s of 12,000 scans/s, six seeds missed 5,434 of 72,205 screens instead of 9,222. The two parts were not measured by themselves.
+
 ## On the fleet
 
 With the first change and the release's other ones (daf0ab62), on machines that lost 12.7% of their CPU time, the eight load machines that kept their schedule missed none of 2,064,241 screens. The other four missed 78, of which 75 in one stall of one load machine.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CallContext {
     static final Failure CLOSED = Failures.create(ErrorCode.DEADLINE_EXCEEDED, "cause=client: the client was closed");
 
-    private static final double LATENCY_GAIN = 1.0 / 16;
+    private static final int MAX_LATENCY_SAMPLE_COUNT = 16;
     private static final long MAX_RESEND_BYTES = 256 << 20;
 
     private final EventLoop loop;
@@ -52,6 +52,7 @@ final class CallContext {
     private volatile int activeCallCount;
     private long lastRequestId;
     private double screenLatencyNanos;
+    private int latencySampleCount;
     private int resendCount;
     private long resendBytes;
     private long resultPageBytes;
@@ -212,15 +213,16 @@ final class CallContext {
         attempt.discardResult();
     }
 
-    /** Returns the mean time in which the winning attempt of a small screen was answered. */
+    /** Returns the mean time in which the winning attempt of a small screen was answered, or 0 before the first. */
     double getScreenLatencyNanos() {
         return screenLatencyNanos;
     }
 
     void recordScreenLatency(long latencyNanos) {
-        screenLatencyNanos +=
-                (Math.min((double) latencyNanos, screenLatencyNanos + Timing.MIN_SILENCE_NANOS) - screenLatencyNanos)
-                        * LATENCY_GAIN;
+        double maxNanos =
+                latencySampleCount == 0 ? Timing.MAX_SILENCE_NANOS : screenLatencyNanos + Timing.MIN_SILENCE_NANOS;
+        latencySampleCount = Math.min(latencySampleCount + 1, MAX_LATENCY_SAMPLE_COUNT);
+        screenLatencyNanos += (Math.min((double) latencyNanos, maxNanos) - screenLatencyNanos) / latencySampleCount;
     }
 
     StoreOutages getStoreOutages() {
@@ -232,7 +234,9 @@ final class CallContext {
     }
 
     boolean tryAcquireRetry(boolean isSilent) {
-        return countIfDenied(retryBudget.tryWithdraw(activeCallCount, isSilent, loop.nanoTime()));
+        // Until a screen is answered, nothing shows that the cluster could answer the late ones sooner.
+        int callCount = latencySampleCount == 0 ? 0 : activeCallCount;
+        return countIfDenied(retryBudget.tryWithdraw(callCount, isSilent, loop.nanoTime()));
     }
 
     boolean tryAcquireResend() {

@@ -267,6 +267,7 @@ class FailoverTest {
 
     @Test
     void leavesPausedCoordinatorAfterHedgesThatGainedNothing() {
+        cluster.runScreens(16, _ -> 0);
         cluster.setHandler(exchange -> exchange.answerAfter(70));
         for (int index = 0; index < 6; index++) {
             cluster.waitFor(cluster.screen(0));

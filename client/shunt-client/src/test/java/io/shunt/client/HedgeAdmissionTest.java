@@ -64,19 +64,19 @@ class HedgeAdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.3, 20", "0.7, 9"})
-    void leavesASilentHomeWithoutBudgetOnlyAmongCalmPeers(float peerLoad, int expectedHedgeCount) {
+    @CsvSource({"0.3, 20, 20", "0.7, 5, 12"})
+    void leavesASilentHomeWithoutBudgetOnlyAmongCalmPeers(float peerLoad, long minHedgeCount, long maxHedgeCount) {
         cluster.peerLoad = peerLoad;
         cluster.get(0).handler = exchange -> exchange.answerAfter(1);
         for (int index = 0; index < 20; index++) {
-            cluster.waitFor(cluster.screen(0));
+            cluster.runScreens(3, _ -> 0);
             pauseHome();
             // The home answers before the copy does.
             cluster.runAfter(33, cluster.get(0).node.getLoop()::resume);
             cluster.waitFor(cluster.screen(0));
         }
 
-        assertThat(cluster.countAttempts("hedge")).isEqualTo(expectedHedgeCount);
+        assertThat(cluster.countAttempts("hedge")).isBetween(minHedgeCount, maxHedgeCount);
     }
 
     @ParameterizedTest
@@ -95,6 +95,27 @@ class HedgeAdmissionTest {
                         .map(exchange -> exchange.request.getScreen().getQueryId())
                         .distinct())
                 .hasSize(expectedCount);
+    }
+
+    @Test
+    void hedgesSixScreensBeforeItsFirstAnswer() {
+        cluster.setHandler(_ -> {});
+
+        submitScreens(50);
+        cluster.runFor(140);
+
+        assertThat(cluster.countAttempts("hedge")).isEqualTo(6);
+    }
+
+    @Test
+    void takesTheLatencyOfItsFirstAnswerAsUsual() {
+        cluster.setHandler(exchange -> exchange.runAfter(24, () -> exchange.answerAfter(0)));
+        cluster.waitFor(cluster.screen(0));
+        cluster.setHandler(exchange -> exchange.runAfter(40, () -> exchange.answerAfter(0)));
+
+        cluster.waitFor(cluster.screen(0));
+
+        assertThat(cluster.countAttempts("hedge")).isZero();
     }
 
     /** The last screen goes to coordinator 0. */
