@@ -131,4 +131,14 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The order of a scorer's settings](decisions/settings-order.md)
 - [Measuring where the time goes](decisions/time-profile.md)
 - [Where the time goes on the fleet: 0.5.0](decisions/time-on-the-fleet-0.5.md)
+- [Slow start of a restarted coordinator](decisions/coordinator-slow-start.md)
+- [Pins without relays, where the replicas can carry them](decisions/direct-pins.md)
+- [Which late screens get a copy](decisions/hedge-admission.md)
+- [Late parts and delayed nodes](decisions/late-parts.md)
+- [What a message costs, and what the fixes of 0.6.0 cost](decisions/message-cost.md)
+- [Bursts when nodes return and when load begins](decisions/return-bursts.md)
+- [Screens first on starved machines](decisions/screens-first.md)
+- [Batches that follow spare time](decisions/spare-time-batching.md)
+- [A sweep's chain of waits](decisions/sweep-latency.md)
+- [Time slices of the engine's threads](decisions/time-slices.md)
 - [Repairs that end](decisions/repair-convergence.md)
