@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class ProposalClient {
     private final ShuntClient client;
     private final ClientEngine engine;
+    private final Executor decodeExecutor;
 
-    ProposalClient(ShuntClient client, ClientEngine engine) {
+    ProposalClient(ShuntClient client, ClientEngine engine, Executor decodeExecutor) {
         this.client = client;
         this.engine = engine;
+        this.decodeExecutor = decodeExecutor;
     }
 
     /**
@@ -80,7 +83,8 @@ public final class ProposalClient {
     public CompletableFuture<ProposedChange> getChange(long id, Duration timeout) {
         var call = WireClient.of(client)
                 .callCatalog(CatalogRequest.newBuilder().setGetProposal(id).build(), timeout);
-        return CallFutures.propagateCancellation(call.thenApplyAsync(ProposalCodec::decodeChange), call);
+        return CallFutures.propagateCancellation(
+                call.thenApplyAsync(ProposalCodec::decodeChange, decodeExecutor), call);
     }
 
     /**

@@ -62,11 +62,14 @@ public final class ShuntClient implements AutoCloseable {
     /** Version 00 has 55 characters, and later versions may append fields. */
     private static final int MAX_TRACE_PARENT_LENGTH = 256;
 
+    private static final Executor COMMON_POOL = new CompletableFuture<Void>().defaultExecutor();
+
     private final ClientEngine engine;
     private final WireClient wire;
     private final ScreenSubmitter screens;
     private final LongUnaryOperator toLoopTime;
     private final Runnable closeTransport;
+    private final Executor decodeExecutor;
     private final String traceParent;
 
     interface ScreenSubmitter {
@@ -78,17 +81,30 @@ public final class ShuntClient implements AutoCloseable {
         this(engine, engine::submitScreen);
     }
 
+    /**
+     * Like {@link #ShuntClient(ClientEngine)}, but decodes large responses on {@code decodeExecutor} instead of the common
+     * pool. A loop with a virtual clock needs this, because its deadlines would pass while another thread decodes.
+     */
+    public ShuntClient(ClientEngine engine, Executor decodeExecutor) {
+        this(engine, engine::submitScreen, LongUnaryOperator.identity(), decodeExecutor, () -> {});
+    }
+
     ShuntClient(ClientEngine engine, ScreenSubmitter screens) {
-        this(engine, screens, LongUnaryOperator.identity(), () -> {});
+        this(engine, screens, LongUnaryOperator.identity(), COMMON_POOL, () -> {});
     }
 
     private ShuntClient(
-            ClientEngine engine, ScreenSubmitter screens, LongUnaryOperator toLoopTime, Runnable closeTransport) {
+            ClientEngine engine,
+            ScreenSubmitter screens,
+            LongUnaryOperator toLoopTime,
+            Executor decodeExecutor,
+            Runnable closeTransport) {
         this.engine = engine;
         wire = new WireClient(engine);
         this.screens = screens;
         this.toLoopTime = toLoopTime;
         this.closeTransport = closeTransport;
+        this.decodeExecutor = decodeExecutor;
         traceParent = "";
     }
 
@@ -98,6 +114,7 @@ public final class ShuntClient implements AutoCloseable {
         screens = base.screens;
         toLoopTime = base.toLoopTime;
         closeTransport = base.closeTransport;
+        decodeExecutor = base.decodeExecutor;
         this.traceParent = traceParent;
     }
 
@@ -139,7 +156,7 @@ public final class ShuntClient implements AutoCloseable {
                 network.addComponent(engine);
                 engine.start();
             });
-            return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, () -> {
+            return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, COMMON_POOL, () -> {
                 network.close();
                 if (engine.isInApplicationCode()) {
                     // The other loop may be waiting for this action to end.
@@ -239,7 +256,9 @@ public final class ShuntClient implements AutoCloseable {
         CompletableFuture<CatalogResponse> call = engine.submit(context ->
                 new CatalogCall(context, CatalogCodec.toPreviewRequest(CatalogCodec.encodeChange(change)), deadline));
         return CallFutures.propagateCancellation(
-                call.thenApplyAsync(response -> requireBeforeDeadline(CatalogCodec.decodePreview(response), deadline)),
+                call.thenApplyAsync(
+                        response -> requireBeforeDeadline(CatalogCodec.decodePreview(response), deadline),
+                        decodeExecutor),
                 call);
     }
 
@@ -348,7 +367,9 @@ public final class ShuntClient implements AutoCloseable {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
         var call = wire.callAdmin(request.build(), timeout);
         return CallFutures.propagateCancellation(
-                call.thenApplyAsync(response -> requireBeforeDeadline(decoder.apply(response), deadline)), call);
+                call.thenApplyAsync(
+                        response -> requireBeforeDeadline(decoder.apply(response), deadline), decodeExecutor),
+                call);
     }
 
     /** Reads the cluster's stations, scorers and retention. It also tells that the cluster accepts the token. */
@@ -373,7 +394,7 @@ public final class ShuntClient implements AutoCloseable {
 
     /** Returns the calls for proposals, which share this client's connections. */
     public ProposalClient getProposals() {
-        return new ProposalClient(this, engine);
+        return new ProposalClient(this, engine, decodeExecutor);
     }
 
     /** Returns the calls for recall jobs, which share this client's connections. */
@@ -486,18 +507,22 @@ public final class ShuntClient implements AutoCloseable {
             Consumer<Throwable> onFailure) {
         var call = wire.submitRuleRead(request, deadline);
         var _ = CallFutures.propagateCancellation(outcome, call);
-        var _ = call.thenApplyAsync(decoder).whenCompleteAsync((rules, failure) -> {
-            long deliveredVersion = engine.getDeliveredVersion();
-            if (failure != null) {
-                onFailure.accept(failure);
-            } else if (engine.nanoTime() > deadline.endNanos()) {
-                outcome.completeExceptionally(new CompletionException(createTimeoutException(deadline)));
-            } else if (!request.getGetRules().hasVersion() && rules.version() < deliveredVersion) {
-                updateRules(outcome, rules, deliveredVersion, deadline);
-            } else {
-                outcome.complete(rules);
-            }
-        });
+        var _ = call.thenApplyAsync(decoder, decodeExecutor)
+                .whenCompleteAsync(
+                        (rules, failure) -> {
+                            long deliveredVersion = engine.getDeliveredVersion();
+                            if (failure != null) {
+                                onFailure.accept(failure);
+                            } else if (engine.nanoTime() > deadline.endNanos()) {
+                                outcome.completeExceptionally(
+                                        new CompletionException(createTimeoutException(deadline)));
+                            } else if (!request.getGetRules().hasVersion() && rules.version() < deliveredVersion) {
+                                updateRules(outcome, rules, deliveredVersion, deadline);
+                            } else {
+                                outcome.complete(rules);
+                            }
+                        },
+                        decodeExecutor);
     }
 
     private void updateRules(CompletableFuture<RuleSet> outcome, RuleSet rules, long version, Deadline deadline) {

@@ -141,7 +141,7 @@ final class SimulatedCluster implements FaultTarget {
                 process.getLoop(), process, process.getContext().metrics(), seeds);
         process.getLoop().setSlowdown(0);
         process.start(engine);
-        return new Client(process.getLoop(), new ShuntClient(engine));
+        return new Client(process.getLoop(), new ShuntClient(engine, /* decodeExecutor= */ Runnable::run));
     }
 
     /** Runs until every node is ready, and throws {@link UnreadyException} after {@code timeout}. */

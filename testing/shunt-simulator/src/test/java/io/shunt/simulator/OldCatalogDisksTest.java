@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +64,15 @@ class OldCatalogDisksTest {
         } else {
             assertThat(rules.resultNow().rules()).contains(ban);
         }
+    }
+
+    /** On another thread, the result of {@code getRules} would race with the virtual clock. */
+    @Test
+    void decodesRulesOnTheSimulationThread() {
+        CompletableFuture<Thread> completingThread =
+                simulation.getCluster().startClient().api().getRules(TIMEOUT).thenApply(_ -> Thread.currentThread());
+
+        assertThat(simulation.await(completingThread)).isSameAs(Thread.currentThread());
     }
 
     private List<Node> listNodes(Role role) {
