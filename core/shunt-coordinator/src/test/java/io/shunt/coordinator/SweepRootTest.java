@@ -208,6 +208,46 @@ class SweepRootTest {
                 .contains(parts.get(isCopyFirst ? 0 : 3).request().getId());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheCopyThatIsAheadOfAResumedHome(boolean isRaced) {
+        startSweepWithTimeout(4_000);
+        Part original = parts.getFirst();
+        original.node().getLoop().pause();
+        if (isRaced) {
+            parts.subList(1, 3).forEach(Part::sendResult);
+        }
+        runMillis(800);
+        assertThat(parts).hasSize(4);
+        original.node().getLoop().resume();
+        runMillis(200);
+        assertThat(cancelledIds).as("a cached part has time to finish").isEmpty();
+        runMillis(200);
+
+        assertThat(cancelledIds).containsExactly(original.request().getId());
+        assertThat(parts).hasSize(4);
+        parts.subList(isRaced ? 3 : 1, 4).forEach(Part::sendResult);
+        awaitWholeResult();
+    }
+
+    @Test
+    void keepsTheProgressOfAHomeThatIsAheadOfItsCopyAcrossTwoPauses() {
+        startSweepWithTimeout(8_000);
+        SimulatedNode home = parts.getFirst().node();
+        runMillis(3_000);
+        for (int pauseCount = 1; pauseCount <= 2; pauseCount++) {
+            int copyIndex = parts.size();
+            home.getLoop().pause();
+            runMillis(1_700);
+            home.getLoop().resume();
+            runMillis(300);
+
+            assertThat(cancelledIds).contains(parts.get(copyIndex).request().getId());
+            assertThat(parts).hasSize(copyIndex + 2);
+            assertThat(parts.getLast().node()).isEqualTo(home);
+        }
+    }
+
     @Test
     void keepsTheCopyOfAShortPartWhenItsDelayedCoordinatorAnswersAProbe() {
         startShortSweep();
@@ -239,12 +279,16 @@ class SweepRootTest {
 
     /** Replaces the running sweep by one that has run for 2 ms of its 100. */
     private void startShortSweep() {
+        startSweepWithTimeout(100);
+    }
+
+    private void startSweepWithTimeout(int timeoutMillis) {
         parts.forEach(Part::sendResult);
         awaitWholeResult();
         runMillis(10);
         parts.clear();
         cancelledIds.clear();
-        requestId = cluster.sweep(100);
+        requestId = cluster.sweep(timeoutMillis);
         runMillis(2);
         assertThat(parts).hasSize(3);
     }

@@ -85,6 +85,12 @@ final class ExchangeSource {
                 history,
                 tasks.isEmpty() ? null : tasks.getLast(),
                 nowNanos);
+        for (PartTask earlier : tasks) {
+            boolean isLost = earlier.getState() == TaskStatus.State.LOST;
+            if (earlier.getNode().equals(node) && (isLost || earlier.getState() == TaskStatus.State.RUNNING)) {
+                task.runTime.inheritFrom(earlier.runTime, isLost);
+            }
+        }
         tasks.add(task);
         task.send(moveCount == 0 ? partRequest : createMovedRequest(nowNanos));
     }
@@ -165,7 +171,9 @@ final class ExchangeSource {
     /** Starts a task once a coordinator is usable, if none was when the last task failed. */
     void restartIfIdle(long nowNanos) {
         for (PartTask task : tasks) {
-            if (task.getState() != TaskStatus.State.RUNNING && !task.equals(winner)) {
+            if (task.getState() == TaskStatus.State.RUNNING) {
+                task.updateRunTime(nowNanos);
+            } else if (!task.equals(winner)) {
                 task.discardResult();
             }
             // A lost task may still run. Its replacement has attached to the part by now, if they share a coordinator.
@@ -193,8 +201,9 @@ final class ExchangeSource {
     }
 
     /**
-     * Keeps only one of two tasks of a long part, once the replaced one's coordinator has recovered. A short part keeps both,
-     * because a delayed coordinator also seems to recover with each of its late replies.
+     * Cancels the one of two tasks of a long part that is behind, once the replaced one's coordinator has recovered. Both
+     * continue if their run times are too close to tell. A short part keeps both, because a delayed coordinator also seems to
+     * recover with each of its late replies.
      */
     private void cancelSurplusTask(long nowNanos) {
         if (tasks.size() < 2) {
@@ -202,16 +211,25 @@ final class ExchangeSource {
         }
         PartTask original = tasks.get(tasks.size() - 2);
         PartTask copy = tasks.getLast();
-        if (original.getState() == TaskStatus.State.RUNNING
-                && original.isReplaced()
-                && copy.getState() == TaskStatus.State.RUNNING
-                && copy.getElapsedNanos(nowNanos) > sweep.tracker.getConfig().memoryNanos
-                && hasSpareCapacity(original.getNode())) {
-            boolean isCopyAhead = !original.isRaced && nowNanos - copy.sentNanos > copy.sentNanos - original.sentNanos;
-            if (!isCopyAhead && !copy.getNode().equals(original.getNode())) {
-                copy.tracker.cancelTask(copy, nowNanos);
-                startTask(original.getNode(), nowNanos);
-            }
+        long memoryNanos = sweep.tracker.getConfig().memoryNanos;
+        if (original.getState() != TaskStatus.State.RUNNING
+                || !original.isReplaced()
+                || copy.getState() != TaskStatus.State.RUNNING
+                || copy.getElapsedNanos(nowNanos) <= memoryNanos
+                || !hasSpareCapacity(original.getNode())) {
+            return;
+        }
+        if (copy.getNode().equals(original.getNode())) {
+            // Both tasks are attached to one computation.
+            original.tracker.cancelTask(original, nowNanos);
+        } else if (original.runTime.isAheadOf(copy.runTime)) {
+            copy.tracker.cancelTask(copy, nowNanos);
+            startTask(original.getNode(), nowNanos);
+            original.tracker.cancelTask(original, nowNanos);
+        } else if (copy.runTime.isAheadOf(original.runTime)
+                && !copy.getNode().isFailed()
+                // A home that has the rows in its cache finishes within this time.
+                && original.runTime.getMinNanos() > memoryNanos) {
             original.tracker.cancelTask(original, nowNanos);
         }
     }

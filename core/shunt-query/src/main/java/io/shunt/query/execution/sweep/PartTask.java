@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartTask extends RemoteTask {
     ResultPages result = new ResultPages(ByteBuffer::allocateDirect);
     final PlanHistory.Entry history;
+    final RunTimeBounds runTime;
     /** The task was replaced for being later than its sweep's other parts, and may still finish first. */
     boolean isRaced;
 
@@ -57,6 +58,7 @@ public final class PartTask extends RemoteTask {
             long nowNanos) {
         super(tracker, fragment, Lane.SWEEP, node, nowNanos);
         this.source = source;
+        this.runTime = new RunTimeBounds(nowNanos);
         this.history = planHistory.addEntry(this, replacedTask == null ? null : replacedTask.history);
     }
 
@@ -104,6 +106,10 @@ public final class PartTask extends RemoteTask {
         } else if (message.getProgress().getLacksCatalog()) {
             source.onReplicasUnreachable(this, "catalog", nowNanos);
         }
+    }
+
+    void updateRunTime(long nowNanos) {
+        runTime.update(getNode().isSuspect(), getReportedAtNanos(), nowNanos);
     }
 
     /** Frees the pages of an ended task, which the sweep's history would otherwise retain. */

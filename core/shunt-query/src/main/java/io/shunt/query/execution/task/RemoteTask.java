@@ -87,7 +87,7 @@ public abstract class RemoteTask implements Reoptimizer.Target, NodeModel.Runnin
         reportedAtNanos = nowNanos;
     }
 
-    final long getReportedAtNanos() {
+    protected final long getReportedAtNanos() {
         return reportedAtNanos;
     }
 
