@@ -48,7 +48,7 @@ class PinRelayTest {
         cluster.await(cluster.startCall("coordinator-1", TestCluster.createUpsert("ban"), TestCluster.ADMIN));
 
         CompletableFuture<Pin> laterPin = cluster.startPin(LEAF_ID);
-        cluster.scheduler.runFor(Duration.ofMillis(1));
+        cluster.scheduler.runFor(Duration.ofMillis(100));
         assertThat(earlierPin).isNotDone();
         delay.cancel();
 
