@@ -20,4 +20,6 @@ The coordinator charges the row that time, up to three times its own time. A fif
 **Cost.** A call that has not returned cannot be told from a spinning one. So a sound row can be listed if it computes for over a sixth of the query's time, has no competing overdue row, and still cannot finish by the deadline.
 That query would have timed out. Below a fifth of a core, a spinning row's first query still does.
 
+This first version also [listed sound rows under ordinary load](sound-row-blamed-under-load.md), so exclusive time now excludes all other work of the worker.
+
 **Test.** `ScorerFailureTest.failsASpinningRowOnAFractionOfACoreWithoutAQuarantine`, and `blamesNoRowThatLacksACore` for the limits.

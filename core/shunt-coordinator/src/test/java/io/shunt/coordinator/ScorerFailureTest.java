@@ -165,6 +165,27 @@ class ScorerFailureTest {
                 .isEqualTo("DEADLINE_EXCEEDED");
     }
 
+    /** The slow row gets under half of a core, while ordinary rows keep its workers busy. */
+    @Test
+    void blamesNoRowThatWaitsBehindOrdinaryRows() {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.5));
+        cluster.beforeScoring = (scan, processor) -> {
+            if (isPoison(scan)) {
+                processor.spin(STALL_NANOS);
+            } else {
+                processor.burn(MILLISECONDS.toNanos(1));
+            }
+        };
+        long requestId = cluster.screen(List.of(SCANS.get(POISON_INDEX)), 2_000);
+        List<EncodedScan> scans = TestCluster.createScans(4_010);
+        for (int index = 10; index < scans.size(); index += 20) {
+            cluster.screen(scans.subList(index, index + 20), 2_000);
+            cluster.scheduler.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(cluster.await(requestId).getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+    }
+
     @Test
     void waitsForScorersThatAreSlowOnEveryRow() {
         cluster.beforeScoring = (_, processor) -> processor.sleep(MILLISECONDS.toNanos(200));

@@ -170,6 +170,7 @@ public final class Worker implements Component {
             return;
         }
         receivedTaskCount.increment();
+        scorerExecutor.getActiveWork().addItem(task);
         Task request = task.request;
         if (request.getRuleVersion() != 0 && ruleVersions != null) {
             task.matcher = ruleVersions.findMatcher(request.getRuleVersion(), request.getContentHash());
@@ -298,6 +299,7 @@ public final class Worker implements Component {
         ActiveTask task = taskByKey.remove(key);
         if (task != null) {
             heldBytes -= task.heldBytes;
+            scorerExecutor.getActiveWork().removeItem(task);
             joinExecutor.remove(task);
             if (task.scores != null) {
                 task.scores.cancel();

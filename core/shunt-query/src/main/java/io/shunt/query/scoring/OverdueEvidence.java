@@ -14,8 +14,8 @@ final class OverdueEvidence {
     private static final long MAX_REQUIRED_NANOS = SECONDS.toNanos(5);
 
     /**
-     * A worker with a fraction of a core cannot give a spinning call the required own time within one query. So a call that competes
-     * with no other row is also charged its wait for a core, up to this multiple of its own time in all.
+     * A worker with a fraction of a core cannot give a spinning call the required own time within one query. So a call is also
+     * charged the time in which its worker had no other work, up to this multiple of its own time in all.
      */
     private static final int MAX_CHARGE_FACTOR = 3;
 

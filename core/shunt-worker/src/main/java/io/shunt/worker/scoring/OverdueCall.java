@@ -6,7 +6,6 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.OwnTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,10 @@ final class OverdueCall {
     private final EventLoop loop;
     private final BatchRunner.RunningBatch batch;
     private final List<ScoreJob.Row> waitingRows = new ArrayList<>();
-    private final BooleanSupplier isOnlyAwaitedCall;
+    private final ActiveWork activeWork;
     private final OwnTime exclusiveTime = new OwnTime();
     private long exclusiveNanos;
+    private long sampledAtNanos;
     private Cancellable expiryTimer = () -> {};
     private Cancellable sampleTimer = () -> {};
     private long deadlineNanos;
@@ -42,8 +42,8 @@ final class OverdueCall {
             int queryHash,
             long startNanos,
             BatchRunner.RunningBatch batch,
-            BooleanSupplier isOnlyAwaitedCall) {
-        this.isOnlyAwaitedCall = isOnlyAwaitedCall;
+            ActiveWork activeWork) {
+        this.activeWork = activeWork;
         this.loop = loop;
         this.payload = payload;
         this.queryHash = queryHash;
@@ -56,7 +56,7 @@ final class OverdueCall {
         return batch.sampleOwnNanos();
     }
 
-    /** Returns the sampled time in which no other row competed with this call, whether or not it had a core. */
+    /** Returns the sampled time in which the worker had no other {@link ActiveWork}, whether or not this call had a core. */
     long getExclusiveNanos() {
         return exclusiveNanos;
     }
@@ -64,8 +64,10 @@ final class OverdueCall {
     /** An abandoned call is not sampled, and keeps its own time for the next query. */
     private void repeatSamples() {
         var _ = batch.sampleOwnNanos();
-        boolean isExclusive = getState() != BatchRunner.CallState.BLOCKED && isOnlyAwaitedCall.getAsBoolean();
-        exclusiveNanos = exclusiveTime.addSample(loop.nanoTime(), 0, isExclusive);
+        boolean isExclusive =
+                getState() != BatchRunner.CallState.BLOCKED && activeWork.isExclusiveSince(this, sampledAtNanos);
+        sampledAtNanos = loop.nanoTime();
+        exclusiveNanos = exclusiveTime.addSample(sampledAtNanos, 0, isExclusive);
         sampleTimer.cancel();
         sampleTimer = loop.schedule(OwnTime.INTERVAL_NANOS, this::repeatSamples);
     }
@@ -77,6 +79,7 @@ final class OverdueCall {
         if (row.job().deadlineNanos > deadlineNanos) {
             deadlineNanos = row.job().deadlineNanos;
             isAbandoned = false;
+            activeWork.addItem(this);
             batch.setThrottled(false);
             repeatSamples();
             expiryTimer.cancel();
@@ -94,6 +97,7 @@ final class OverdueCall {
     }
 
     private void stopWaiting() {
+        activeWork.removeItem(this);
         sampleTimer.cancel();
         waitingRows.clear();
         isAbandoned = true;
@@ -121,6 +125,7 @@ final class OverdueCall {
     }
 
     void close() {
+        activeWork.removeItem(this);
         isolatedJob.cancel();
         sampleTimer.cancel();
         expiryTimer.cancel();

@@ -49,19 +49,13 @@ final class OverdueCalls {
         return call == null ? 0 : call.getExclusiveNanos();
     }
 
-    private long countAwaitedCalls() {
-        return callByPayload.values().stream()
-                .filter(call -> !call.getWaitingRows().isEmpty())
-                .count();
-    }
-
     void releaseCall(ByteString payload) {
         Optional.ofNullable(callByPayload.get(payload)).ifPresent(OverdueCall::releaseIfCancelled);
     }
 
     OverdueCall addCall(ScoreJob.Row row, long startNanos, BatchRunner.RunningBatch batch) {
-        var call = new OverdueCall(
-                queue.loop, row.getPayload(), row.getQueryHash(), startNanos, batch, () -> countAwaitedCalls() == 1);
+        var call =
+                new OverdueCall(queue.loop, row.getPayload(), row.getQueryHash(), startNanos, batch, queue.activeWork);
         callByPayload.put(call.payload, call);
         waitForCall(call, row);
         duplicateIfBlocked(call, row.job().deadlineNanos);

@@ -12,11 +12,13 @@ final class RunningBatches {
     private static final int MAX_OVERDUE_CALL_COUNT = 2 * REPLACEMENT_OVERDUE_CALL_COUNT;
 
     private final ScorerProfile profile;
+    private final ActiveWork activeWork;
     private final List<WatchedBatch> batches = new ArrayList<>();
     private int rowCount;
     private int overdueCallCount;
 
-    RunningBatches(ScorerProfile profile) {
+    RunningBatches(ScorerProfile profile, ActiveWork activeWork) {
+        this.activeWork = activeWork;
         this.profile = profile;
     }
 
@@ -30,11 +32,13 @@ final class RunningBatches {
 
     void addBatch(WatchedBatch batch, int batchRowCount) {
         batches.add(batch);
+        activeWork.addItem(batch);
         rowCount += batchRowCount;
     }
 
     void removeBatch(WatchedBatch batch, int batchRowCount) {
         batches.remove(batch);
+        activeWork.removeItem(batch);
         rowCount -= batchRowCount;
     }
 

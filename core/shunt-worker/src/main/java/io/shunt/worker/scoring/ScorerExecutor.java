@@ -49,6 +49,7 @@ public final class ScorerExecutor {
     private final ScorerSource source;
     private final double cpuCores;
     private final BatchObserver observer;
+    private final ActiveWork activeWork;
     private final Map<QueueKey, ScorerQueue> queueByKey = new LinkedHashMap<>();
     private final Map<QueueKey, SuspectedPayloads> suspectedPayloadsByKey = new HashMap<>();
     private List<ScorerStatistics> statistics = List.of();
@@ -63,8 +64,13 @@ public final class ScorerExecutor {
         this.source = source;
         this.cpuCores = cpuCores;
         this.observer = observer;
+        activeWork = new ActiveWork(context.loop());
         context.metrics().registerGauge("scorer_overdue_calls", this::countOverdueCalls);
         context.metrics().registerGauge("scorer_broken", () -> hasBrokenScorer(ScorerSet.NONE) ? 1 : 0);
+    }
+
+    public ActiveWork getActiveWork() {
+        return activeWork;
     }
 
     /** Returns whether this worker holds the active scorers, and those that every row needs are not known to fail. */
@@ -200,6 +206,7 @@ public final class ScorerExecutor {
                                 .orElse(scorer),
                         cpuCores,
                         getSuspectedPayloads(key),
+                        activeWork,
                         observer));
     }
 

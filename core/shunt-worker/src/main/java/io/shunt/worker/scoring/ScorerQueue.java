@@ -20,6 +20,7 @@ final class ScorerQueue {
     final ScorerMetrics metrics;
     final ScorerProfile profile;
     final ScorerExecutor.BatchObserver observer;
+    final ActiveWork activeWork;
     final WaitingRows waitingRows = new WaitingRows();
     final PausedQueries pausedQueries = new PausedQueries();
     final RunningBatches runningBatches;
@@ -39,14 +40,16 @@ final class ScorerQueue {
             Supplier<LoadedScorer> scorer,
             double cpuCores,
             SuspectedPayloads suspectedPayloads,
+            ActiveWork activeWork,
             ScorerExecutor.BatchObserver observer) {
+        this.activeWork = activeWork;
         this.scorer = scorer;
         this.suspectedPayloads = suspectedPayloads;
         this.observer = observer;
         loop = context.loop();
         metrics = new ScorerMetrics(context.metrics(), scorer.get().name(), scorerDigest);
         profile = new ScorerProfile(scorer.get().limits(), cpuCores);
-        runningBatches = new RunningBatches(profile);
+        runningBatches = new RunningBatches(profile, activeWork);
         overdueCalls = new OverdueCalls(this);
         control = new ControlRow(this);
         reporter = new RowReporter(this);
