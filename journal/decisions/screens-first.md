@@ -63,6 +63,7 @@ In the simulator without reuse, 10 s of `peak-cell` at 6,600, `rack-stampede`, `
 | Attempt | Result |
 | --- | --- |
 | One limit for every busy loop ("Refuse sweeps at their root while screens are late") | `two-scorers` missed 235 of 1,000 sweeps instead of 32, for no gain: its screens are slow by themselves, and its sweeps cached. `overload` lost sweeps although no screen was at risk. The delay now counts less without contention, and not at all if sweeps take no worker time |
+| Throttling for a loop that is full without contention | That loop already refuses sweeps by itself, so two controllers acted in series. `HomeCoordinatorTest` missed 86% and, after tuning, 81% of its sweeps, against a limit of 80%. Such a loop now reports no delay |
 | The 75th percentile of the coordinators | A quarter of the fleet's machines stall so much that this stays near the limit, where recovery is slow. It is now the median |
 | Counting a screen's time in transit in full | One of twelve load machines stalled for 7 s. Its screens were then the slowest twentieth on every loop, and 860 sweeps missed, nearly all by refusal, at a load that the fleet carried. That is the likely cause; the fix has only a unit test |
 | Avoiding intake nodes for contention alone | With join workers near their quotas, 1,070 screens missed in four seeds with pausing coordinators, against 237 |

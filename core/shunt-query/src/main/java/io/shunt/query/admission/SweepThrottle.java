@@ -30,7 +30,7 @@ public final class SweepThrottle {
     /** Above this contention, every message of a sweep takes a core from some screen. */
     private static final double MIN_CONTENTION = 0.25;
 
-    /** Without contention the delay has a short tail: workers run screens first, and {@link OverloadController} bounds a loop's. */
+    /** Without contention the delay has a short tail, because workers run screens first. */
     private static final double UNCONTENDED_DELAY_WEIGHT = 0.7;
 
     /** The time in which the admitted share rises from 0 to 1 if no loop is busy. It is longer the higher the delay. */
@@ -67,14 +67,12 @@ public final class SweepThrottle {
      * @param sweepsNeedWorkers whether sweeps take a notable share of the join workers, or would without refusals
      */
     public static double weighDelay(double loopBusyShare, NodePool joinPool, boolean sweepsNeedWorkers) {
-        boolean isLoopBusy = loopBusyShare > CoordinatorRouting.BUSY_LOAD;
-        if (!isLoopBusy && joinPool.getUtilization() <= CoordinatorRouting.BUSY_LOAD) {
-            return 0;
-        }
+        boolean areWorkersBusy = joinPool.getUtilization() > CoordinatorRouting.BUSY_LOAD;
         if (joinPool.getContention() > MIN_CONTENTION) {
-            return 1;
+            return areWorkersBusy || loopBusyShare > CoordinatorRouting.BUSY_LOAD ? 1 : 0;
         }
-        return isLoopBusy || sweepsNeedWorkers ? UNCONTENDED_DELAY_WEIGHT : 0;
+        // A loop that is only full refuses sweeps by itself. Two controllers in series would refuse more than it needs.
+        return areWorkersBusy && sweepsNeedWorkers ? UNCONTENDED_DELAY_WEIGHT : 0;
     }
 
     public void setLoopCount(int count) {

@@ -43,7 +43,8 @@ class SweepThrottleTest {
     @ParameterizedTest
     @CsvSource({
         "0.5, 0.5, 0.9, true, 0",
-        "0.7, 0.1, 0, false, 0.7",
+        "0.7, 0.1, 0, true, 0",
+        "0.7, 0.1, 0.4, false, 1",
         "0.5, 0.9, 0.4, false, 1",
         "0.5, 0.9, 0.1, true, 0.7",
         "0.5, 0.9, 0.1, false, 0"
