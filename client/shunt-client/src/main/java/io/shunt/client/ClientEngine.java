@@ -190,7 +190,10 @@ public final class ClientEngine implements Component {
         submittedCallCount.incrementAndGet();
         submittedCalls.add(call);
         if (closed) {
-            rejectSubmittedCalls();
+            // Only this future has no dependent action yet. The others are left to close().
+            if (submittedCalls.remove(call)) {
+                rejectCall(call);
+            }
         } else if (batchScheduled.compareAndSet(false, true)) {
             context.getLoop().execute(this::startBatch);
         }
@@ -199,7 +202,7 @@ public final class ClientEngine implements Component {
 
     void close() {
         closed = true;
-        rejectSubmittedCalls();
+        context.runApplicationCode(this::rejectSubmittedCalls);
         context.getLoop().execute(context::close);
     }
 
@@ -256,8 +259,12 @@ public final class ClientEngine implements Component {
 
     private void rejectSubmittedCalls() {
         for (Call<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
-            submittedCallCount.decrementAndGet();
-            call.getFuture().completeExceptionally(Failures.toException(CallContext.CLOSED));
+            rejectCall(call);
         }
+    }
+
+    private void rejectCall(Call<?> call) {
+        submittedCallCount.decrementAndGet();
+        call.getFuture().completeExceptionally(Failures.toException(CallContext.CLOSED));
     }
 }

@@ -225,6 +225,15 @@ class StoreTest {
     }
 
     @Test
+    void closeRunsDependentActionsUnderTheLockThatKeepsThemApart() {
+        var holdsLock = cluster.screen(0).handle((_, _) -> cluster.engine.isInApplicationCode());
+
+        cluster.client.close();
+
+        assertThat(holdsLock).isCompletedWithValue(true);
+    }
+
+    @Test
     void closeFailsPendingCallsAndUnconfirmedWrites() {
         cluster.setHandler(Exchange::answerUnstored);
         var answered = cluster.screen(0);
