@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.AcknowledgedProgress;
 import io.shunt.protocol.wire.DiskProgress;
@@ -43,7 +44,7 @@ final class RollbackDetector {
     /** How long a start waits for a coordinator whose connection has not failed. */
     private static final long COORDINATOR_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-    /** With more coordinator loops, a start asks only the {@link LikelyWriters} and those that have written to this node. */
+    /** With more coordinator loops, a start connects only to the {@link LikelyWriters} and the reported writers. */
     private static final int MAX_UNCONDITIONAL_QUERY_COUNT = 16;
 
     private final NodeContext context;
@@ -63,6 +64,7 @@ final class RollbackDetector {
     /** The coordinator loops that have got a log position from this process. */
     private final Set<String> writerIds = new LinkedHashSet<>();
 
+    private final UnlistedCoordinators unlistedCoordinators;
     private final LikelyWriters likelyWriters = new LikelyWriters();
     private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
     private final List<DiskProgress> peerProgress = new ArrayList<>();
@@ -79,6 +81,7 @@ final class RollbackDetector {
         this.context = context;
         this.store = store;
         this.replicas = replicas;
+        this.unlistedCoordinators = new UnlistedCoordinators(context.network());
     }
 
     /** Called once, when the replicas of the catalog's groups exist. */
@@ -109,6 +112,7 @@ final class RollbackDetector {
     void setCoordinatorIds(List<String> newCoordinatorIds, Topology topology) {
         coordinatorIds = newCoordinatorIds;
         silentCoordinatorIds.retainAll(coordinatorIds);
+        unlistedCoordinators.retainLoops(coordinatorIds);
         if (coordinatorIds.size() > MAX_UNCONDITIONAL_QUERY_COUNT) {
             likelyWriters.updateLoopIds(
                     topology,
@@ -142,9 +146,19 @@ final class RollbackDetector {
         }
     }
 
-    void onCoordinatorReply(String coordinatorId, AcknowledgedProgress progress) {
-        if (silentCoordinatorIds.remove(coordinatorId)) {
-            awaitedCoordinatorIds.remove(coordinatorId);
+    /** Called for each message of a node, of any kind. */
+    void recordSender(Peer sender) {
+        if (!isChecked || unlistedCoordinators.hasSilentLoop()) {
+            unlistedCoordinators.recordSender(sender);
+        }
+    }
+
+    void onCoordinatorReply(Peer sender, AcknowledgedProgress progress) {
+        boolean isFirstReply = unlistedCoordinators.isAcceptedConnection(sender)
+                ? unlistedCoordinators.recordReply(sender, progress.getLoopId())
+                : silentCoordinatorIds.remove(sender.getId());
+        if (isFirstReply) {
+            awaitedCoordinatorIds.retainAll(silentCoordinatorIds);
             progress.getConnectionsList().stream()
                     .filter(connection -> connection.getProgressByGroupIdCount() > 0)
                     .forEach(coordinatorReplies::add);
@@ -153,8 +167,9 @@ final class RollbackDetector {
         }
     }
 
-    void onDisconnect(String peerId) {
-        if (awaitedCoordinatorIds.remove(peerId)) {
+    void onDisconnect(Peer peer) {
+        unlistedCoordinators.onDisconnect(peer);
+        if (awaitedCoordinatorIds.remove(peer.getId())) {
             checkReplies();
         }
     }
@@ -185,7 +200,10 @@ final class RollbackDetector {
             }
         }
         peerProgress.forEach(peer -> incarnations.checkPeerCommit(peer.getNodeId(), getGroupProgress(peer, replica)));
-        if (hasAskedCoordinators && silentCoordinatorIds.isEmpty() && silentWitnessIds.isEmpty()) {
+        if (hasAskedCoordinators
+                && silentCoordinatorIds.isEmpty()
+                && !unlistedCoordinators.hasSilentLoop()
+                && silentWitnessIds.isEmpty()) {
             incarnations.rollbacks.removeVerifiedStarts();
         }
     }
@@ -241,6 +259,9 @@ final class RollbackDetector {
         }
         awaitedCoordinatorIds.addAll(silentCoordinatorIds);
         send(silentCoordinatorIds, StorageMessage.newBuilder().setProgressQuery(true));
+        unlistedCoordinators.askLoops(coordinatorIds.stream()
+                .filter(id -> !silentCoordinatorIds.contains(id))
+                .toList());
         context.loop().schedule(COORDINATOR_TIMEOUT_NANOS, () -> {
             awaitedCoordinatorIds.clear();
             checkReplies();
@@ -271,6 +292,7 @@ final class RollbackDetector {
         context.loop().schedule(REPORT_INTERVAL_NANOS, this::onTimer);
         send(silentWitnessIds, StorageMessage.newBuilder().setProgressQuery(true));
         send(silentCoordinatorIds, StorageMessage.newBuilder().setProgressQuery(true));
+        unlistedCoordinators.repeatQueries();
         if (++idleIntervalCount >= MAX_IDLE_INTERVAL_COUNT || !createProgress().equals(reportedProgress)) {
             reportProgress();
         }

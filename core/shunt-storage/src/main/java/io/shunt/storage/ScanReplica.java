@@ -320,6 +320,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         if (sender.getTokenHash() != null) {
             return;
         }
+        rollbackDetector.recordSender(sender);
         if (envelope.hasCatalog()) {
             hasRuleVersion |=
                     envelope.getCatalog().getAnnouncement().getPosition().getActiveVersion() > 0;
@@ -374,13 +375,13 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         } else if (message.hasProgressReply()) {
             rollbackDetector.onReply(sender.getId(), message.getProgressReply());
         } else if (message.hasAcknowledgedProgress()) {
-            rollbackDetector.onCoordinatorReply(sender.getId(), message.getAcknowledgedProgress());
+            rollbackDetector.onCoordinatorReply(sender, message.getAcknowledgedProgress());
         }
     }
 
     @Override
     public void onDisconnect(Peer peer) {
-        rollbackDetector.onDisconnect(peer.getId());
+        rollbackDetector.onDisconnect(peer);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shunt.storage;
 
+import static io.shunt.protocol.wire.ScanPage.Status.COMPLETE;
 import static io.shunt.protocol.wire.ScanPage.Status.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.shunt.protocol.Assignment;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ScanRange;
@@ -287,6 +289,51 @@ class LostDisksTest {
 
         assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
         assertThat(askedIds).isEqualTo(expectedIds);
+    }
+
+    /** The witness misses the report that lists the writer. The probes arrive before the witness's reply, or after the recovery. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void asksAnUnlistedWriterOnItsOwnConnection(boolean isRolledBack, boolean isProbeLate) {
+        addIdleCoordinators(/* isWriterLikely= */ false);
+        SimulatedNode witness = cluster.addWitness();
+        cluster.restartAll();
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.network.partition(List.of(TestCluster.COORDINATOR_ID), List.of("catalog-0"));
+        List<MemoryDisk> oldDisks = copyDisks();
+        witness.crash();
+        cluster.store(cluster.createScans(1));
+        cluster.runFor(Duration.ofMillis(20));
+        List<MemoryDisk> disks = isRolledBack ? oldDisks : copyDisks();
+        IntStream.range(0, disks.size()).forEach(index -> cluster.restart(index, disks.get(index)));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        if (!isProbeLate) {
+            probeIntakeNodes();
+        }
+        cluster.startWitness(0);
+        cluster.runFor(Duration.ofSeconds(10));
+        if (isProbeLate) {
+            assertThat(cluster.getIntakes()).allMatch(TestCluster.Intake::isReady);
+            probeIntakeNodes();
+        }
+
+        assertThat(LOST_INDEXES)
+                .allMatch(index -> cluster.readStatus(index) == (isRolledBack ? UNAVAILABLE : COMPLETE));
+    }
+
+    /** Sends a message that is no storage request, as a coordinator's HealthMonitor does after a closed connection. */
+    private void probeIntakeNodes() {
+        cluster.coordinator
+                .getLoop()
+                .execute(() -> cluster.getGroup()
+                        .getReplicasList()
+                        .forEach(nodeId -> cluster.coordinator
+                                .getContext()
+                                .network()
+                                .getPeer(nodeId)
+                                .send(Envelope.getDefaultInstance())));
+        cluster.runFor(Duration.ofMillis(200));
     }
 
     /** The nodes are ready before the coordinator returns, and it has their next acknowledgements before their queries. */

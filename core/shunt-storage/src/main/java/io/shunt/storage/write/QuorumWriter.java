@@ -73,6 +73,7 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     private record RoutedBatch(Batch batch, Route route) {}
 
+    private final String loopId;
     private final EventLoop loop;
     private final Network network;
     private final TopologyPinner pinner;
@@ -104,6 +105,7 @@ public final class QuorumWriter implements Component, ScanWriter {
     /** The writer must get only pinned topologies. It calls {@code pinner} when a replica knows a later one. */
     public QuorumWriter(NodeContext context, TopologyPinner pinner) {
         this.pinner = pinner;
+        this.loopId = context.nodeId();
         this.loop = context.loop();
         this.network = context.network();
         this.window = new RetentionWindow(loop);
@@ -291,7 +293,8 @@ public final class QuorumWriter implements Component, ScanWriter {
             AcknowledgedProgress progress =
                     link == null ? AcknowledgedProgress.getDefaultInstance() : describeProgress(link);
             sender.send(Envelope.newBuilder()
-                    .setStorage(StorageMessage.newBuilder().setAcknowledgedProgress(progress))
+                    .setStorage(StorageMessage.newBuilder()
+                            .setAcknowledgedProgress(progress.toBuilder().setLoopId(loopId)))
                     .build());
         }
         if (link == null || !envelope.getStorage().hasWriteReply()) {
