@@ -131,6 +131,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [The order of a scorer's settings](decisions/settings-order.md)
 - [Measuring where the time goes](decisions/time-profile.md)
 - [Where the time goes on the fleet: 0.5.0](decisions/time-on-the-fleet-0.5.md)
+- [Where the time goes on the fleet: 0.6.0](decisions/time-on-the-fleet-0.6.md)
 - [Slow start of a restarted coordinator](decisions/coordinator-slow-start.md)
 - [Pins without relays, where the replicas can carry them](decisions/direct-pins.md)
 - [Which late screens get a copy](decisions/hedge-admission.md)
