@@ -9,7 +9,11 @@ import io.shunt.protocol.CoordinatorRouting;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Request;
+import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.cost.NodePool;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -48,6 +52,12 @@ public final class SweepThrottle {
     /** A cluster admits one sweep in this time on average whatever the delay, so that screens cannot starve a few sweeps. */
     private static final double RESERVED_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
+    /** A step of a recall job takes about twice as long, so a job keeps over half of its pace, and stays ahead of the expiry. */
+    private static final long MAX_STEP_DELAY_NANOS = SECONDS.toNanos(3);
+
+    private record StepKey(long jobId, List<String> stations) {}
+
+    private final Map<StepKey, Long> refusedSinceNanosByStep = new HashMap<>();
     private final EventLoop loop;
     private final LongAdder refusedCount;
     private double admittedShare = 1;
@@ -114,15 +124,29 @@ public final class SweepThrottle {
         requestedAtNanos = nowNanos;
         boolean isUrgent = delayShare > URGENT_DELAY_SHARE && nowNanos - recordedAtNanos < MAX_AGE_NANOS;
         double share = Math.min(getAdmittedShare(), isUrgent ? computeDecrease(delayShare) : 1);
-        if (share < 1
-                && (request.getSweep().getRecall().hasStep()
-                        || (timeoutNanos <= MAX_REFUSED_TIMEOUT_NANOS
-                                && OverloadController.drawRank(request, loop.random())
-                                        < 1 - Math.max(share, reservedShare)))) {
+        if (share >= 1) {
+            refusedSinceNanosByStep.clear();
+            return;
+        }
+        boolean isRefused = request.getSweep().getRecall().hasStep()
+                ? deferStep(request.getSweep(), nowNanos)
+                : timeoutNanos <= MAX_REFUSED_TIMEOUT_NANOS
+                        && OverloadController.drawRank(request, loop.random()) < 1 - Math.max(share, reservedShare);
+        if (isRefused) {
             refusedCount.increment();
             throw new ShuntException(
                     ErrorCode.OVERLOADED,
                     "cause=capacity: screens go first, and take timeout_percent=" + Math.round(100 * delayShare));
         }
+    }
+
+    /** Returns false once the job's steps for the same stations have been refused for {@link #MAX_STEP_DELAY_NANOS}. */
+    private boolean deferStep(SweepQuery step, long nowNanos) {
+        var key = new StepKey(step.getQueryId(), step.getStationsList());
+        if (nowNanos - refusedSinceNanosByStep.computeIfAbsent(key, _ -> nowNanos) < MAX_STEP_DELAY_NANOS) {
+            return true;
+        }
+        refusedSinceNanosByStep.remove(key);
+        return false;
     }
 }

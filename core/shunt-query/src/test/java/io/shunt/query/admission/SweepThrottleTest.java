@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.wire.RecallQuery;
+import io.shunt.protocol.wire.RecallStep;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.WorkerLoad;
@@ -15,6 +17,8 @@ import io.shunt.query.cost.CostModel;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,7 @@ class SweepThrottleTest {
     @CsvSource({
         "0.5, 0.5, 0.9, true, 0",
         "0.7, 0.1, 0, true, 0",
+        "0.7, 0.1, 0, false, 0",
         "0.7, 0.1, 0.4, false, 1",
         "0.5, 0.9, 0.4, false, 1",
         "0.5, 0.9, 0.1, true, 0.7",
@@ -110,6 +115,26 @@ class SweepThrottleTest {
         assertThat(admittedCount).as("sweeps in 200 s on one of four loops").isBetween(75, 125);
     }
 
+    @Test
+    void admitsAStepForEachGroupOfARecallJobAfterThreeSeconds() {
+        recordDelayShares(1, 1);
+        List<String> admittedStations = new ArrayList<>();
+        for (int attempt = 0; attempt < 50; attempt++) {
+            recordDelayShares(1);
+            for (String station : List.of("A", "B")) {
+                SweepQuery.Builder step = SweepQuery.newBuilder()
+                        .setQueryId(1)
+                        .addStations(station)
+                        .setRecall(RecallQuery.newBuilder().setStep(RecallStep.getDefaultInstance()));
+                if (!isRefused(step, 60_000)) {
+                    admittedStations.add(station);
+                }
+            }
+        }
+
+        assertThat(admittedStations).as("steps in 10 s").containsExactly("A", "B", "A", "B", "A", "B");
+    }
+
     private void recordDelayShares(double... shares) {
         for (double share : shares) {
             scheduler.runFor(Duration.ofMillis(200));
@@ -124,12 +149,12 @@ class SweepThrottleTest {
     }
 
     private boolean isRefused(long queryId, long timeoutMillis) {
+        return isRefused(SweepQuery.newBuilder().setQueryId(queryId), timeoutMillis);
+    }
+
+    private boolean isRefused(SweepQuery.Builder sweep, long timeoutMillis) {
         try {
-            throttle.admitSweep(
-                    Request.newBuilder()
-                            .setSweep(SweepQuery.newBuilder().setQueryId(queryId))
-                            .build(),
-                    MILLISECONDS.toNanos(timeoutMillis));
+            throttle.admitSweep(Request.newBuilder().setSweep(sweep).build(), MILLISECONDS.toNanos(timeoutMillis));
             return false;
         } catch (ShuntException e) {
             assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED);
