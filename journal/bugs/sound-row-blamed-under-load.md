@@ -16,7 +16,6 @@ On a shared machine, the tester's script lists the row in 7 of 10 screens before
 
 **Cost.** On a worker with under 0.6 cores for the call and steady other work, a spinning row's first query times out instead of listing it. The call keeps its own time for the next query.
 
-**What remains.** A sound row can be listed if it has computed for a sixth of the query's time on a worker that had no other work for half of that query's time, and a CPU limit or another process keeps it from finishing.
-Other nodes on the same cores, the worker's isolated scorer processes and its storage work count as such a process. The worker cannot tell that call from a spinning one.
+**What remained.** A CPU limit or another process could still get a sound row listed. See [the next fix](starved-sound-row-listed.md).
 
 **Test.** `ScorerFailureTest.blamesNoRowThatWaitsBehindOrdinaryRows`.

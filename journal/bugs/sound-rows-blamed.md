@@ -17,7 +17,7 @@ An isolated call yields before it has that evidence only to a more urgent row, a
 | Evidence as soon as it is reached | A row that needs 60% of the time would be listed if its worker paused afterwards |
 
 An independent tester (a model) broke the first version in three ways. A semaphore names no owner, so `CallWaits` also knows such classes, and any object that two calls await. A native polling loop looked runnable, so the kernel's state now decides. And a coordinator of 0.5.0 took a report for scores, so it gets none.
-A call that waits for its own future in a saturated executor of the scorer still gains own time.
+Waits in a saturated executor of the scorer were [fixed later](starved-sound-row-listed.md).
 
 **Cost.** Isolated rows that hang are listed more slowly, and their query can time out instead. With a worker of 0.5.0, its `OVERDUE` still counts.
 

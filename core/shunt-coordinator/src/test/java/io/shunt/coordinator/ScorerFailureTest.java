@@ -153,6 +153,40 @@ class ScorerFailureTest {
         assertExactResult(cluster.await(cluster.screen(SCANS, 3_000)), SCANS, 1);
     }
 
+    /** The row needs 45% of the query's time, and gets less. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.4, 0.25})
+    void listsNoSoundRowThatACpuLimitDelays(double cores) {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(cores));
+        long callNanos = (long) (MILLISECONDS.toNanos(1_350) / cores);
+        cluster.beforeScoring = (scan, processor) -> processor.spin(isPoison(scan) ? callNanos : 0);
+
+        Response response = cluster.await(screenListingFailures(3_000));
+
+        assertThat(response.getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+    }
+
+    @Test
+    void listsASpinningRowOnAFractionOfACoreOnceItHasComputedForHalfOfTheTimeout() {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
+        cluster.beforeScoring = (scan, processor) -> processor.spin(isPoison(scan) ? STALL_NANOS : 0);
+
+        assertThat(cluster.await(screenListingFailures(3_000)).getFailure().getCode())
+                .isEqualTo("DEADLINE_EXCEEDED");
+        assertThat(cluster.await(screenListingFailures(3_000)).getResult().getFailedRowsCount())
+                .isOne();
+    }
+
+    private long screenListingFailures(long deadlineMillis) {
+        return cluster.submit(
+                Request.newBuilder()
+                        .setScreen(ScreenQuery.newBuilder()
+                                .setListFailedRows(true)
+                                .addAllScans(
+                                        SCANS.stream().map(EncodedScan::payload).toList())),
+                deadlineMillis);
+    }
+
     /** One row gets under a sixth of its query's time. Each of two rows gets more, but they compete. */
     @ParameterizedTest
     @CsvSource({"0.15, 1", "0.5, 2"})

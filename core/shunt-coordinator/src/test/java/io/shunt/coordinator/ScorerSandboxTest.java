@@ -294,6 +294,18 @@ class ScorerSandboxTest {
         expectTimeout(cluster.await(screenListingFailures(createScans(description, rowCount), 10_000)));
     }
 
+    /** The row needs 45% of the query's time. It gets over a quarter, which fails an isolated row that has a whole core. */
+    @Test
+    void listsNoSoundIsolatedRowThatACpuLimitDelays() {
+        enableStandbys(MILLISECONDS.toNanos(50));
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
+
+        Response response =
+                cluster.await(screenListingFailures(createScans(SimulatedSandbox.COSTLY_AT_CRASH, 1), 3_000));
+
+        assertThat(response.getFailure().getCode()).isEqualTo("DEADLINE_EXCEEDED");
+    }
+
     private static void expectTimeout(Response response) {
         KnownIssue.expectFailure(
                 "DEADLINE_EXCEEDED",

@@ -24,6 +24,9 @@ final class SimulatedSandbox implements ScorerSandbox {
     /** A sound row, whose shared process crashes for another reason during its call. */
     static final String RUNS_AT_CRASH = "runs at crash";
 
+    /** Like {@link #RUNS_AT_CRASH}, and it computes for 1.35 s on 0.4 cores. */
+    static final String COSTLY_AT_CRASH = "costly at crash";
+
     /** Holds a lock that every call needs. */
     static final String HOLDS_LOCK = "holds lock";
 
@@ -126,9 +129,12 @@ final class SimulatedSandbox implements ScorerSandbox {
                     }
                     throw new ScoreException(ScoreFailure.Cause.FATAL, "crashed");
                 }
-                case RUNS_AT_CRASH -> {
+                case RUNS_AT_CRASH, COSTLY_AT_CRASH -> {
                     if (equals(shared) && failOver()) {
                         throw new ScoreException(ScoreFailure.Cause.FATAL, "crashed");
+                    }
+                    if (COSTLY_AT_CRASH.equals(scan.description())) {
+                        worker.processor.spin(MILLISECONDS.toNanos(3_375));
                     }
                 }
                 case HANGS -> worker.processor.sleep(SECONDS.toNanos(1_000));

@@ -14,19 +14,25 @@ final class OverdueEvidence {
     private static final long MAX_REQUIRED_NANOS = SECONDS.toNanos(5);
 
     /**
-     * A worker with a fraction of a core cannot give a spinning call the required own time within one query. So a call is also
-     * charged the time in which its worker had no other work, up to this multiple of its own time in all.
+     * A worker with a fraction of a core cannot give a spinning call the required own time within one query. So for the error of a
+     * query that has no result either way, a call is also charged the time in which its worker had no other work, up to this multiple
+     * of its own time in all.
      */
     private static final int MAX_CHARGE_FACTOR = 3;
 
     private final Map<String, Long> chargedNanosByWorkerId = new HashMap<>();
+    private final int maxChargeFactor;
     private long maxOwnNanos;
     private boolean isIsolated;
+
+    OverdueEvidence(UnscoredRow.FailureEffect failureEffect) {
+        maxChargeFactor = failureEffect == UnscoredRow.FailureEffect.REPLACES_TIMEOUT ? MAX_CHARGE_FACTOR : 1;
+    }
 
     void recordOwnTime(String workerId, long ownNanos, long exclusiveNanos) {
         maxOwnNanos = Math.max(maxOwnNanos, ownNanos);
         chargedNanosByWorkerId.merge(
-                workerId, Math.clamp(exclusiveNanos, ownNanos, MAX_CHARGE_FACTOR * ownNanos), Math::max);
+                workerId, Math.clamp(exclusiveNanos, ownNanos, maxChargeFactor * ownNanos), Math::max);
     }
 
     /** Isolated rows run in sequence, after the start of a process, so less of the query's time is left for each. */
@@ -44,9 +50,9 @@ final class OverdueEvidence {
         return chargedNanosByWorkerId.values().stream().anyMatch(nanos -> nanos >= getRequiredNanos(timeoutNanos));
     }
 
-    /** Returns whether the row is too slow for a query of {@code timeoutNanos} even with a whole core, so that it needs no attempt. */
+    /** Returns whether the row is too slow for a query of {@code timeoutNanos} even with a whole core from its start, so that it needs no attempt. */
     boolean isConclusive(long timeoutNanos) {
-        return maxOwnNanos >= getRequiredNanos(timeoutNanos);
+        return maxOwnNanos >= Math.min(timeoutNanos / 2, MAX_REQUIRED_NANOS);
     }
 
     /** The second call starts later, and only rules out a fault of the first one's worker. */

@@ -143,7 +143,7 @@ public final class ScoreRecovery implements Component {
         private final ScorerSet scorers;
         private final long deadlineNanos;
         private final long expiryNanos;
-        private final OverdueEvidence evidence = new OverdueEvidence();
+        private final OverdueEvidence evidence;
         private final Listener listener;
 
         /** Every worker that was asked, with null until it replies. */
@@ -161,6 +161,7 @@ public final class ScoreRecovery implements Component {
 
         Recovery(UnscoredRow row, long deadlineNanos, Listener listener) {
             this.row = row;
+            this.evidence = new OverdueEvidence(row.failureEffect());
             this.scorers = new ScorerSet(row.stage().scorerIndexes());
             this.deadlineNanos = deadlineNanos;
             this.expiryNanos = deadlineNanos

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.OwnTime;
 import io.shunt.protocol.wire.ScoreFailure;
 import java.util.List;
 import java.util.NavigableSet;
@@ -66,7 +67,7 @@ final class IsolatedExecutor {
 
     long sampleOwnNanos(ByteString payload) {
         return call != null && call.isReported && !call.isKilled && call.job.payloads.contains(payload)
-                ? call.batch.sampleOwnNanos()
+                ? call.sampleEvidenceNanos()
                 : 0;
     }
 
@@ -101,6 +102,7 @@ final class IsolatedExecutor {
         private final BatchRunner.RunningBatch batch;
         private final long startNanos = loop.nanoTime();
         private final boolean isFirstOfProcess = isProcessNew;
+        private long reportedAtNanos;
         private boolean isReported;
         private boolean isKilled;
 
@@ -124,6 +126,7 @@ final class IsolatedExecutor {
             if (!isControl) {
                 if (!isReported) {
                     isReported = true;
+                    reportedAtNanos = nowNanos;
                     job.listener.onFailure(0, ScoreException.OVERDUE_FAILURE);
                 }
                 isKilled = job.cancelled || nowNanos >= job.deadlineNanos || yieldToQueuedRows(nowNanos);
@@ -143,11 +146,21 @@ final class IsolatedExecutor {
         }
 
         /**
+         * Returns the call's own time, less its wait for a core. An isolated row fails on half of the own time that another needs,
+         * and a row that has waited as long as it has computed loses that discount.
+         */
+        long sampleEvidenceNanos() {
+            long ownNanos = batch.sampleOwnNanos();
+            long waitNanos = loop.nanoTime() - reportedAtNanos - ownNanos - OwnTime.INTERVAL_NANOS;
+            return ownNanos - Math.clamp(waitNanos, 0, ownNanos / 2);
+        }
+
+        /**
          * Returns whether the call must end. The rows divide the time of the most urgent one equally. A call that is no evidence yet
          * yields only to a more urgent row, and then runs again.
          */
         private boolean yieldToQueuedRows(long nowNanos) {
-            long ownNanos = batch.sampleOwnNanos();
+            long ownNanos = sampleEvidenceNanos();
             if (queue.isEmpty()
                     || nowNanos - startNanos < (queue.first().deadlineNanos - nowNanos) / (queue.size() + 1)) {
                 return false;

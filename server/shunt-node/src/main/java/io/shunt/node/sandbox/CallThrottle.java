@@ -33,6 +33,7 @@ final class CallThrottle {
     private static final long LONG_CALL_CPU_NANOS = MILLISECONDS.toNanos(10);
 
     private final ThreadThrottle throttle = new ThreadThrottle();
+    private final ExecutorThreads executorThreads = new ExecutorThreads();
     private final Map<Integer, Entry> entryBySlot = new ConcurrentHashMap<>();
 
     /** Has a permit if a batch has become overdue since the last sample. No thread that can be suspended uses it. */
@@ -52,6 +53,10 @@ final class CallThrottle {
         private volatile @Nullable Path statusFile;
         private long startCpuNanos;
         private long sampledCpuNanos = -1;
+        private final long createdAtNanos = System.nanoTime();
+
+        /** The CPU time of the executor tasks for which the call has waited. */
+        private long taskCpuNanos;
 
         /** Whether no query waits for the running call. */
         private volatile boolean isAbandoned;
@@ -124,6 +129,15 @@ final class CallThrottle {
         });
         Set<Long> lockOwnerIds =
                 threadBySlot.values().stream().map(ThreadInfo::getLockOwnerId).collect(Collectors.toSet());
+        // An executor serves the oldest calls first.
+        List<Entry> taskWaiters = threadBySlot.entrySet().stream()
+                .filter(call -> CallWaits.awaitsTask(call.getValue()))
+                .map(call -> requireNonNull(entries.get(call.getKey())))
+                .sorted(Comparator.comparingLong(entry -> entry.createdAtNanos))
+                .toList();
+        ExecutorThreads.Sample tasks = taskWaiters.stream().anyMatch(entry -> entry.isOverdue && !entry.isAbandoned)
+                ? executorThreads.takeSample()
+                : ExecutorThreads.Sample.IDLE;
         threadBySlot.forEach((slotIndex, info) -> {
             Entry entry = requireNonNull(entries.get(slotIndex));
             long cpuNanos = THREADS.getThreadCpuTime(info.getThreadId());
@@ -131,10 +145,19 @@ final class CallThrottle {
             boolean waits = cpuNanos == entry.sampledCpuNanos
                     && (info.getThreadState() != Thread.State.RUNNABLE || info.isInNative());
             entry.sampledCpuNanos = cpuNanos;
-            boolean isBlocked = CallWaits.isBlockedByCall(info, threadBySlot.values());
+            int waiterIndex = tasks.busyCount() == 0 ? -1 : taskWaiters.indexOf(entry);
+            boolean isBlocked =
+                    waiterIndex >= tasks.busyCount() || CallWaits.isBlockedByCall(info, threadBySlot.values());
+            boolean isTaskComputing = waiterIndex >= 0 && !isBlocked && tasks.isComputing();
+            entry.taskCpuNanos += isTaskComputing ? tasks.cpuNanos() : 0;
             // A call that polls is rarely runnable, although it uses CPU time in each interval.
-            boolean waitsByChoice = !isBlocked && (waits || CallWaits.isSleeping(info, entry.statusFile));
-            long ownNanos = entry.isOverdue ? entry.ownTime.addSample(System.nanoTime(), cpuNanos, waitsByChoice) : 0;
+            boolean waitsByChoice = !isBlocked
+                    && !isTaskComputing
+                    && !(entry.isAbandoned && taskWaiters.contains(entry))
+                    && (waits || CallWaits.isSleeping(info, entry.statusFile));
+            long ownNanos = entry.isOverdue
+                    ? entry.ownTime.addSample(System.nanoTime(), cpuNanos + entry.taskCpuNanos, waitsByChoice)
+                    : 0;
             CallState state = lockOwnerIds.contains(info.getThreadId())
                     ? CallState.HOLDS_AWAITED_LOCK
                     : isBlocked ? CallState.BLOCKED : waits ? CallState.WAITING : CallState.RUNNABLE;

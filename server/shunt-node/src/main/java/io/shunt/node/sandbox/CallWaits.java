@@ -17,6 +17,9 @@ final class CallWaits {
     private static final Pattern OWNERLESS_LOCK_CLASS =
             Pattern.compile("java\\.util\\.concurrent\\.(Semaphore|locks\\.(ReentrantReadWriteLock|StampedLock))\\b.*");
 
+    private static final Pattern FUTURE_CLASS = Pattern.compile(
+            "java\\.util\\.concurrent\\.(FutureTask|CompletableFuture|ForkJoinTask|CountDownLatch)\\b.*");
+
     private static final ThreadLocal<Path> STATUS_FILE = ThreadLocal.withInitial(() -> {
         try {
             return Path.of("/proc/thread-self").toRealPath().resolve("stat");
@@ -44,6 +47,12 @@ final class CallWaits {
                 .anyMatch(other -> isOwnerless
                         || other.getThreadId() == thread.getLockOwnerId()
                         || thread.getLockName().equals(other.getLockName()));
+    }
+
+    /** Returns whether {@code thread} waits for the completion of a task. */
+    static boolean awaitsTask(ThreadInfo thread) {
+        LockInfo lock = thread.getLockInfo();
+        return lock != null && FUTURE_CLASS.matcher(lock.getClassName()).matches();
     }
 
     /** The JVM calls a thread in native code runnable, so the kernel must say whether that sleeps. */

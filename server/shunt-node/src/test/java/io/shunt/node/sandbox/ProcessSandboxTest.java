@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -241,6 +243,47 @@ class ProcessSandboxTest {
 
             assertThat(waitUntil(() -> blocked.getCallState() == CallState.BLOCKED, TIMEOUT))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void countsNoWaitInTheQueueOfAScorersExecutorAsOwnTime() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createForClass("risk", ExecutorScorer.class.getName(), List.of(), Map.of()))) {
+            ScorerProcess.PendingBatch served = sendBatch(sandbox, new CompletableFuture<>(), "hangs");
+            var _ = served.truncateBatch();
+            assertThat(waitUntil(() -> served.getOwnNanos() > 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+
+            ScorerProcess.PendingBatch queued = sendBatch(sandbox, new CompletableFuture<>(), "sound");
+            assertThat(waitUntil(() -> queued.getCallState() == CallState.BLOCKED, TIMEOUT))
+                    .isTrue();
+            var _ = queued.truncateBatch();
+            long servedNanos = served.getOwnNanos();
+
+            assertThat(waitUntil(() -> served.getOwnNanos() > servedNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+            assertThat(queued.getOwnNanos()).isLessThanOrEqualTo(2 * OwnTime.INTERVAL_NANOS);
+        }
+    }
+
+    /** Runs every row except the control row on one thread of its own. */
+    public static final class ExecutorScorer implements Scorer {
+        private final Executor executor = Executors.newSingleThreadExecutor();
+
+        @Override
+        public int score(Scan scan) {
+            if (!scan.parcel().equals("CONTROL")) {
+                CompletableFuture.runAsync(
+                                () -> {
+                                    while (scan.parcel().equals("hangs")) {
+                                        LockSupport.parkNanos(SECONDS.toNanos(1));
+                                    }
+                                },
+                                executor)
+                        .join();
+            }
+            return 0;
         }
     }
 

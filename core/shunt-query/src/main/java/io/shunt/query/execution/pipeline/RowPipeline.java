@@ -123,9 +123,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
             // Its verdicts may be of other scores than another query's would be, so no query can wait for them.
             reuse.releaseClaims();
         }
-        boolean listsFailedRows = request.message().getScreen().getListFailedRows()
-                || request.message().getSweep().getListFailedRows();
-        this.scoreFailures = new ScoreFailures(recovery, this, listsFailedRows);
+        this.scoreFailures = new ScoreFailures(recovery, this, request.message());
     }
 
     /** Throws {@code OVERLOADED} unless the lane has capacity for the planned rows. */

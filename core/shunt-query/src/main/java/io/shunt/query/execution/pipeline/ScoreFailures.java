@@ -8,8 +8,10 @@ import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.FailedRows;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.FailedRowRecord;
+import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.ScoreFailure;
 import io.shunt.query.cost.NodeModel;
+import io.shunt.query.execution.ClientRequest;
 import io.shunt.query.execution.task.RowResults;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.query.scoring.ScoreRecovery;
@@ -22,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Function;
 
 /**
  * The rows of one query that a worker could not score. Each returns to the pipeline with scores, or fails. A query with
@@ -49,6 +52,7 @@ public final class ScoreFailures {
     private final ScoreRecovery recovery;
     private final RowPipeline pipeline;
     private final boolean listsFailedRows;
+    private final UnscoredRow.FailureEffect failureEffect;
     private final Map<Row, RowRecovery> recoveryByRow = new LinkedHashMap<>();
     private final Map<Row, FailedRowRecord> recordByFailedRow = new LinkedHashMap<>();
 
@@ -65,10 +69,12 @@ public final class ScoreFailures {
     private int newSuspectCount;
     private int knownSuspectCount;
 
-    ScoreFailures(ScoreRecovery recovery, RowPipeline pipeline, boolean listsFailedRows) {
+    ScoreFailures(ScoreRecovery recovery, RowPipeline pipeline, Request request) {
         this.recovery = recovery;
         this.pipeline = pipeline;
-        this.listsFailedRows = listsFailedRows;
+        this.listsFailedRows =
+                request.getScreen().getListFailedRows() || request.getSweep().getListFailedRows();
+        this.failureEffect = UnscoredRow.FailureEffect.of(request);
     }
 
     /** Takes a held row if an earlier failure keeps it out of batches, and returns whether it did. */
@@ -356,12 +362,16 @@ public final class ScoreFailures {
     }
 
     private UnscoredRow describeRow(Row row) {
+        Function<Row, ClientRequest> rowRequests = pipeline.getDeadlines().findRowRequests();
         return new UnscoredRow(
                 new ScoreStage(getScorerDigest(), listMissingScorers(row).indexes()),
                 row.getKey(),
                 row.payload,
                 pipeline.queryHash,
-                pipeline.getDeadlines().getRowTimeoutNanos(row));
+                pipeline.getDeadlines().getRowTimeoutNanos(row),
+                rowRequests == null
+                        ? failureEffect
+                        : UnscoredRow.FailureEffect.of(rowRequests.apply(row).message()));
     }
 
     private long getScorerDigest() {
