@@ -17,5 +17,5 @@ One lock covers every completion, progress listener and task of `getExecutor`, s
 
 **Tests.** `DeadlineTest.expiresCallOnTimeWhileTheClientsThreadIsBusy`, which was an expected failure, and the two after it.
 
-**What remains.** A dependent action that blocks delays all outcomes, and a process that gets no CPU time cannot report anything. An engine on its caller's loop has no watchdog.
+**What remains.** A dependent action that blocked delayed all outcomes, until [actions got threads of their own](../decisions/blocking-actions.md). A process that gets no CPU time cannot report anything. An engine on its caller's loop has no watchdog.
 That includes the benchmark's clients, which share their loops with the load generator. So the fleet's 121 late timeouts, of a load machine that lost half its CPU time, can recur.

@@ -69,6 +69,11 @@ abstract class Call<T> {
         return finished;
     }
 
+    /** Returns whether the call has no outcome yet. The future of a finished call can still await its completion. */
+    final boolean isPending() {
+        return !finished && !future.isDone();
+    }
+
     final long nanoTime() {
         return context.getLoop().nanoTime();
     }
@@ -120,12 +125,17 @@ abstract class Call<T> {
      */
     final void succeed(T result) {
         finish();
-        context.runApplicationCode(() -> {
+        boolean isWrite = hasSentWrite();
+        if (!isWrite && nanoTime() > deadline.endNanos()) {
+            expire();
+            return;
+        }
+        context.getActionExecutor().executeCompletion(() -> {
             // No work may come between this reading of the clock and the completion.
-            if (hasSentWrite() || nanoTime() <= deadline.endNanos()) {
+            if (isWrite || nanoTime() <= deadline.endNanos()) {
                 future.complete(result);
             } else {
-                expire();
+                future.completeExceptionally(Failures.toException(createBusyThreadTimeout()));
             }
         });
     }
@@ -138,11 +148,17 @@ abstract class Call<T> {
     /** Times out a query from another thread than the event loop's. */
     final void expireConcurrently() {
         context.getLoop().execute(this::finish);
-        failFuture(Failures.create(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout(Deadline.BUSY_THREAD)));
+        failFuture(createBusyThreadTimeout());
     }
 
-    private void failFuture(Failure failure) {
-        context.runApplicationCode(() -> future.completeExceptionally(Failures.toException(failure)));
+    private Failure createBusyThreadTimeout() {
+        return Failures.create(ErrorCode.DEADLINE_EXCEEDED, deadline.describeTimeout(Deadline.BUSY_THREAD));
+    }
+
+    /** Any thread may call it. */
+    final void failFuture(Failure failure) {
+        context.getActionExecutor()
+                .executeCompletion(() -> future.completeExceptionally(Failures.toException(failure)));
     }
 
     /** Fails a call whose request may still take effect. */

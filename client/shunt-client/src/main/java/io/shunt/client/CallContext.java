@@ -31,7 +31,7 @@ final class CallContext {
     private final EventLoop loop;
     private final @Nullable VersionSequencer sequencer;
     private final @Nullable DeadlineWatchdog watchdog;
-    private final Object applicationLock = new Object();
+    private final ActionExecutor actionExecutor;
     private final Coordinators coordinators;
     private final Map<Long, Attempt> attemptById = new HashMap<>();
     private final Set<Call<?>> activeCalls = new LinkedHashSet<>();
@@ -63,11 +63,13 @@ final class CallContext {
             Metrics metrics,
             @Nullable VersionSequencer sequencer,
             @Nullable DeadlineWatchdog watchdog,
+            ActionExecutor actionExecutor,
             long maxHeapBytes,
             Function<CallContext, Coordinators> coordinatorsFactory) {
         this.loop = loop;
         this.sequencer = sequencer;
         this.watchdog = watchdog;
+        this.actionExecutor = actionExecutor;
         bufferLimitBytes = maxHeapBytes / 4;
         for (AttemptReason reason : AttemptReason.values()) {
             String label = reason.name().toLowerCase(Locale.ROOT);
@@ -105,15 +107,8 @@ final class CallContext {
         return activeCallCount;
     }
 
-    /** Runs {@code task}, which completes a future or is the application's own. Two such tasks never overlap. */
-    void runApplicationCode(Runnable task) {
-        synchronized (applicationLock) {
-            task.run();
-        }
-    }
-
-    boolean isInApplicationCode() {
-        return Thread.holdsLock(applicationLock);
+    ActionExecutor getActionExecutor() {
+        return actionExecutor;
     }
 
     /** Any thread may call it. */

@@ -67,7 +67,8 @@ public final class ClientEngine implements Component {
     /** Creates an engine that discovers coordinators from {@code seedAddresses}. */
     public static ClientEngine createForCluster(
             EventLoop loop, Network network, Metrics metrics, List<String> seedAddresses) {
-        return createForCluster(loop, network, metrics, seedAddresses, null, MAX_HEAP_BYTES);
+        return createForCluster(
+                loop, network, metrics, seedAddresses, null, new ActionExecutor.Inline(), MAX_HEAP_BYTES);
     }
 
     static ClientEngine createForCluster(
@@ -76,6 +77,7 @@ public final class ClientEngine implements Component {
             Metrics metrics,
             List<String> seedAddresses,
             @Nullable DeadlineWatchdog watchdog,
+            ActionExecutor actionExecutor,
             long maxHeapBytes) {
         return new ClientEngine(
                 new CallContext(
@@ -83,6 +85,7 @@ public final class ClientEngine implements Component {
                         metrics,
                         new VersionSequencer(loop),
                         watchdog,
+                        actionExecutor,
                         maxHeapBytes,
                         context -> new CoordinatorPool(context, network, List.copyOf(seedAddresses))),
                 metrics,
@@ -95,7 +98,14 @@ public final class ClientEngine implements Component {
      */
     public static ClientEngine createForLocalCoordinator(EventLoop loop, Metrics metrics, Peer coordinator) {
         return new ClientEngine(
-                new CallContext(loop, metrics, null, null, MAX_HEAP_BYTES, _ -> new LocalCoordinator(coordinator)),
+                new CallContext(
+                        loop,
+                        metrics,
+                        null,
+                        null,
+                        new ActionExecutor.Inline(),
+                        MAX_HEAP_BYTES,
+                        _ -> new LocalCoordinator(coordinator)),
                 metrics,
                 0);
     }
@@ -108,6 +118,7 @@ public final class ClientEngine implements Component {
                         metrics,
                         null,
                         null,
+                        new ActionExecutor.Inline(),
                         MAX_HEAP_BYTES,
                         context -> new CoordinatorPool(context, network, List.of())),
                 metrics,
@@ -149,11 +160,12 @@ public final class ClientEngine implements Component {
     }
 
     Executor getExecutor() {
-        return task -> context.getLoop().execute(() -> context.runApplicationCode(task));
+        return task ->
+                context.getLoop().execute(() -> context.getActionExecutor().execute(task));
     }
 
     boolean isInApplicationCode() {
-        return context.isInApplicationCode();
+        return context.getActionExecutor().isInAction();
     }
 
     Metrics getMetrics() {
@@ -180,7 +192,10 @@ public final class ClientEngine implements Component {
         } catch (ShuntException e) {
             return CompletableFuture.failedFuture(e);
         }
-        if (submittedCallCount.get() + context.getActiveCallCount() >= MAX_PENDING_CALL_COUNT) {
+        if (submittedCallCount.get()
+                        + context.getActiveCallCount()
+                        + context.getActionExecutor().getQueuedCount()
+                >= MAX_PENDING_CALL_COUNT) {
             return CompletableFuture.failedFuture(new ShuntException(
                     ErrorCode.OVERLOADED, "cause=client: the client has pending_call_count=" + MAX_PENDING_CALL_COUNT));
         }
@@ -192,7 +207,8 @@ public final class ClientEngine implements Component {
         if (closed) {
             // Only this future has no dependent action yet. The others are left to close().
             if (submittedCalls.remove(call)) {
-                rejectCall(call);
+                submittedCallCount.decrementAndGet();
+                call.getFuture().completeExceptionally(Failures.toException(CallContext.CLOSED));
             }
         } else if (batchScheduled.compareAndSet(false, true)) {
             context.getLoop().execute(this::startBatch);
@@ -202,7 +218,7 @@ public final class ClientEngine implements Component {
 
     void close() {
         closed = true;
-        context.runApplicationCode(this::rejectSubmittedCalls);
+        rejectSubmittedCalls();
         context.getLoop().execute(context::close);
     }
 
@@ -259,12 +275,8 @@ public final class ClientEngine implements Component {
 
     private void rejectSubmittedCalls() {
         for (Call<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
-            rejectCall(call);
+            submittedCallCount.decrementAndGet();
+            call.failFuture(CallContext.CLOSED);
         }
-    }
-
-    private void rejectCall(Call<?> call) {
-        submittedCallCount.decrementAndGet();
-        call.getFuture().completeExceptionally(Failures.toException(CallContext.CLOSED));
     }
 }

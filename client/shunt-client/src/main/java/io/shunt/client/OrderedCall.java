@@ -21,7 +21,7 @@ abstract class OrderedCall<T> extends RoutedCall<T> {
     /** Delivers the result of {@code version} as soon as the order of versions allows. */
     final void releaseInOrder(VersionSequencer sequencer, long version) {
         sequencer.offer(this, version);
-        if (!getFuture().isDone()) {
+        if (isPending()) {
             long holdEndNanos = Math.min(nanoTime() + MAX_HOLD_NANOS, getReleaseLimitNanos());
             setTimer(holdEndNanos, () -> sequencer.advanceTo(version));
         }

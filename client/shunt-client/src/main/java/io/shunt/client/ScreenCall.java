@@ -142,7 +142,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
     }
 
     void releaseIfPending() {
-        if (!getFuture().isDone()) {
+        if (isPending()) {
             release();
         }
     }

@@ -21,6 +21,7 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.metrics.Metrics;
+import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.AdminRequest;
 import io.shunt.protocol.wire.AdminResponse;
 import io.shunt.protocol.wire.CatalogRequest;
@@ -50,9 +51,9 @@ import org.jspecify.annotations.Nullable;
  * An asynchronous, thread-safe client of a Shunt cluster. One instance serves a whole process.
  *
  * <p>Every future completes by its deadline, with a complete answer or a {@link ShuntException}. Cancelling a future
- * ends its work, although a write that was already sent may still take effect. Futures complete one at a time,
- * so a dependent action must not block. It runs on the client's event loop, or on a second thread if that loop is too busy
- * to time a query out. No query or read of the active rules delivers a rule version below one that
+ * ends its work, although a write that was already sent may still take effect. Dependent actions run one at a
+ * time, on a thread that does no I/O. If one waits for 20 ms or computes for 100 ms, the later ones continue on a new thread,
+ * and so overlap with it. No query or read of the active rules delivers a rule version below one that
  * any call has delivered, except a recall that {@linkplain RecallRequest#allowsOlderVersion opts out}.
  *
  * <p>The client moves requests away from a coordinator that is silent, slow or unavailable. Each request is sent and
@@ -131,6 +132,15 @@ public final class ShuntClient implements AutoCloseable {
      * @throws IllegalArgumentException if there is no seed, or a seed, the token or the certificate is malformed
      */
     public static ShuntClient connect(List<String> seedAddresses, String token, @Nullable Path caCertificate) {
+        return connect(seedAddresses, token, caCertificate, ActionThreads::new);
+    }
+
+    /** {@code actionExecutorFactory} gets the watchdog's loop. */
+    static ShuntClient connect(
+            List<String> seedAddresses,
+            String token,
+            @Nullable Path caCertificate,
+            Function<EventLoop, ActionExecutor> actionExecutorFactory) {
         if (seedAddresses.isEmpty()) {
             throw new IllegalArgumentException("seedAddresses is empty, expected at least one host:port");
         }
@@ -139,8 +149,10 @@ public final class ShuntClient implements AutoCloseable {
         Metrics metrics = new Metrics();
         NettyEventLoop loop = new NettyEventLoop("shunt-client", metrics);
         NettyEventLoop watchdogLoop = new NettyEventLoop("shunt-client-watchdog", new Metrics());
+        ActionExecutor actionExecutor = actionExecutorFactory.apply(watchdogLoop);
         Runnable closeLoops = () -> {
             loop.close();
+            actionExecutor.close();
             watchdogLoop.close();
         };
         try {
@@ -151,6 +163,7 @@ public final class ShuntClient implements AutoCloseable {
                     metrics,
                     seedAddresses,
                     new DeadlineWatchdog(watchdogLoop),
+                    actionExecutor,
                     ClientEngine.MAX_HEAP_BYTES);
             loop.execute(() -> {
                 network.addComponent(engine);
@@ -159,7 +172,7 @@ public final class ShuntClient implements AutoCloseable {
             return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, COMMON_POOL, () -> {
                 network.close();
                 if (engine.isInApplicationCode()) {
-                    // The other loop may be waiting for this action to end.
+                    // Closing waits for this action to end.
                     Thread.ofPlatform().name("shunt-client-closer").daemon().start(closeLoops);
                 } else {
                     closeLoops.run();
@@ -411,7 +424,7 @@ public final class ShuntClient implements AutoCloseable {
         return wire;
     }
 
-    /** Returns the client's event loop. Its tasks overlap with no dependent action of a future, and must not block. */
+    /** Returns an executor whose tasks take turns with the dependent actions of futures, and follow the same rule if they block. */
     public Executor getExecutor() {
         return engine.getExecutor();
     }

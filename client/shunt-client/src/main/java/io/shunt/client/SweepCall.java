@@ -43,8 +43,8 @@ final class SweepCall extends QueryCall<QueryResult> {
         super.onProgress(attempt, progress);
         if (progress.getReadRowCount() > 0) {
             context.getLoop()
-                    .execute(() ->
-                            context.runApplicationCode(() -> progressListener.accept(progress.getReadRowCount())));
+                    .execute(() -> context.getActionExecutor()
+                            .execute(() -> progressListener.accept(progress.getReadRowCount())));
         }
     }
 

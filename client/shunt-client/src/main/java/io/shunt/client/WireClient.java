@@ -9,8 +9,11 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.PackageChunk;
 import io.shunt.protocol.wire.PackageStatus;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of a {@link ShuntClient} in wire messages, for Shunt's own HTTP server and command line. It is no part of the
@@ -21,6 +24,12 @@ public final class WireClient {
 
     WireClient(ClientEngine engine) {
         this.engine = engine;
+    }
+
+    /** Connects a client whose dependent actions never block. They run on its event loop, which saves a thread wake-up for each call. */
+    public static ShuntClient connectWithInlineActions(
+            List<String> seedAddresses, String token, @Nullable Path caCertificate) {
+        return ShuntClient.connect(seedAddresses, token, caCertificate, _ -> new ActionExecutor.Inline());
     }
 
     /** Returns a view that shares the connections of {@code client}. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The client on real sockets, against a coordinator that answers pings and discovery only. */
 class ShuntClientTest {
@@ -100,6 +101,21 @@ class ShuntClientTest {
 
         assertThat(closing.join()).isInstanceOf(ShuntException.class);
         assertThatThrownBy(discovery::join).hasRootCauseMessage("cause=client: the client was closed");
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void dependentActionCanWaitForAnotherCall() {
+        try (ShuntClient client = ShuntClient.connect(seeds, "known")) {
+            var request = new ScreenRequest(List.of(TestCluster.createScan(0)), Duration.ofMillis(100));
+
+            var innerFailure = client.screen(request)
+                    .handle((_, _) -> client.screen(request)
+                            .handle((_, failure) -> failure)
+                            .join());
+
+            assertThat(innerFailure.join()).isInstanceOf(ShuntException.class);
+        }
     }
 
     @Test

@@ -53,6 +53,10 @@ final class TestCluster {
     }
 
     TestCluster(int coordinatorCount, long clientHeapBytes) {
+        this(coordinatorCount, clientHeapBytes, new ActionExecutor.Inline());
+    }
+
+    TestCluster(int coordinatorCount, long clientHeapBytes, ActionExecutor actionExecutor) {
         for (int index = 0; index < STATION_COUNT; index++) {
             topology = topology.toBuilder()
                     .addGroups(ReplicaGroup.newBuilder().setId(index))
@@ -66,6 +70,7 @@ final class TestCluster {
                 clientNode.getContext().metrics(),
                 List.of("host-0:1"),
                 new DeadlineWatchdog(watchdogNode.getLoop()),
+                actionExecutor,
                 clientHeapBytes);
         clientNode.start(engine);
         client = new ShuntClient(engine);

@@ -2,6 +2,7 @@ package io.shunt.cli.query;
 
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
+import io.shunt.client.WireClient;
 import io.shunt.http.GatewayBackend;
 import io.shunt.http.HttpServer;
 import io.shunt.http.HttpWarmUp;
@@ -58,7 +59,8 @@ public final class GatewayCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--spool-mib=" + spoolMib + ", expected at least 1");
         }
         ConnectionOptions.Target target = connection.resolveTarget();
-        ShuntClient client = connection.createClient();
+        ShuntClient client =
+                WireClient.connectWithInlineActions(target.seedAddresses(), target.token(), target.caCertificate());
         ScanSpool spool = openSpool(target, client);
         HttpWarmUp.run();
         InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);

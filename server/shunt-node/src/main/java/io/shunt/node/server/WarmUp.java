@@ -94,7 +94,8 @@ final class WarmUp {
     }
 
     static ShuntClient connectClient(WarmUpCluster.Endpoint endpoint) {
-        return ShuntClient.connect(endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate());
+        return WireClient.connectWithInlineActions(
+                endpoint.seedAddresses(), endpoint.token(), endpoint.caCertificate());
     }
 
     /** Returns the number of regular queries that were answered. */
