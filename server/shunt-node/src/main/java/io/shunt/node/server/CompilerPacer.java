@@ -22,6 +22,9 @@ final class CompilerPacer {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** A minute. On a starved or idle node, compilations can take more wall time than its CPU time ever repays. */
+    private static final int MAX_PAUSED_POLL_COUNT = 600;
+
     /** After this much CPU time, few methods are left to compile. */
     private static final Duration PACED_CPU_TIME = Duration.ofMinutes(5);
 
@@ -59,6 +62,7 @@ final class CompilerPacer {
     private static final JvmFlags JVM_FLAGS = new JvmFlags();
 
     private double debtMillis;
+    private int pausedPollCount;
 
     static void pauseProfiling() {
         setFlags(DELAY_FLAGS, Flag::pausedValue);
@@ -116,6 +120,10 @@ final class CompilerPacer {
         double otherMillis = cpuMillis - (double) compilerMillis;
         debtMillis =
                 Math.clamp(debtMillis + (double) compilerMillis - COMPILER_SHARE * otherMillis, 0, MAX_DEBT_MILLIS);
+        if (debtMillis == 0 || ++pausedPollCount > MAX_PAUSED_POLL_COUNT) {
+            debtMillis = 0;
+            pausedPollCount = 0;
+        }
         return debtMillis == 0;
     }
 }

@@ -64,6 +64,21 @@ final class CompilerPacerTest {
         assertThat(countPausedSeconds(pacer, 1_000)).isEqualTo(13);
     }
 
+    /** C1 goes on compiling during a pause, and a starved compiler's wall time exceeds the process's CPU time. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "10, 5"})
+    void pauseEndsAfterAMinuteAlthoughTheDebtIsNotRepaid(double cpuMillisPerPoll, long compilerMillisPerPoll) {
+        var pacer = new CompilerPacer();
+        pacer.allowsProfiling(500, 500);
+
+        long pausedPollCount = Stream.generate(() -> pacer.allowsProfiling(cpuMillisPerPoll, compilerMillisPerPoll))
+                .limit(10_000)
+                .takeWhile(isAllowed -> !isAllowed)
+                .count();
+
+        assertThat(pausedPollCount).isEqualTo(599);
+    }
+
     private static long countPausedSeconds(CompilerPacer pacer, double cpuMillisPerSecond) {
         return Stream.generate(() -> pacer.allowsProfiling(cpuMillisPerSecond, 0))
                 .takeWhile(isAllowed -> !isAllowed)
