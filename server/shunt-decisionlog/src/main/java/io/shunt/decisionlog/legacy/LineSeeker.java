@@ -11,7 +11,23 @@ final class LineSeeker {
     /** An intact line, and the state in which a reader continues after it. */
     record Position(String line, Instant time, long endOffset, LineChecksums checksums) {}
 
+    private static final String GAP_START = "{\"type\":\"gap\"";
+    private static final int SCAN_BYTES = 256 << 10;
+
     private LineSeeker() {}
+
+    /** Returns the offset of the first gap record or unreadable part between the offsets, or -1. It parses and verifies no line. */
+    static long findGapRecord(Path file, long startOffset, long endOffset) {
+        for (long offset = startOffset; offset < endOffset; offset += SCAN_BYTES) {
+            String text = RecordTimes.readText(
+                    file, offset, (int) Math.min(SCAN_BYTES + GAP_START.length(), endOffset - offset));
+            int index = text.isEmpty() ? 0 : text.indexOf(GAP_START);
+            if (index >= 0) {
+                return offset + index;
+            }
+        }
+        return -1;
+    }
 
     /** Returns a line that is earlier than {@code time} and lies between the offsets, as late as it can find, or null. */
     static @Nullable Position findLineBefore(Path file, long startOffset, long endOffset, Instant time) {

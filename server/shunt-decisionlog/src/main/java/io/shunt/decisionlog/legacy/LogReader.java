@@ -94,6 +94,9 @@ final class LogReader {
     private Instant startTime = Instant.MIN;
     private boolean maySeek;
 
+    /** Whether an early record of this file can report a loss at later times, so that no seek may skip a gap record. */
+    private boolean followsBackwardStep;
+
     /** Whether {@link #lineNumber} lacks lines that a seek has skipped. */
     private boolean hasSkippedLines;
 
@@ -205,6 +208,13 @@ final class LogReader {
         LineSeeker.Position position = lastTime != null && lastTime.isBefore(startTime)
                 ? LineSeeker.findLineBefore(file.path(), offset, file.size() - 1, startTime)
                 : null;
+        if (position != null && followsBackwardStep) {
+            long gapOffset = LineSeeker.findGapRecord(file.path(), offset, position.endOffset());
+            if (gapOffset >= 0) {
+                position = LineSeeker.findLineBefore(file.path(), offset, gapOffset, startTime);
+                maySeek = true;
+            }
+        }
         if (position != null) {
             offset = position.endOffset();
             hasSkippedLines = true;
@@ -315,13 +325,10 @@ final class LogReader {
             firstTime = parseTime(record);
         }
         if (lineNumber == 2) {
-            // After a backward step of the clock, an early record can report a loss at later times.
             Instant previousTime = parseTime(lastIntactLine);
             Instant recordTime = parseTime(record);
-            maySeek = isFileOrdered
-                    && hasChecksums
-                    && recordTime != null
-                    && (previousTime == null || !recordTime.isBefore(previousTime));
+            maySeek = isFileOrdered && hasChecksums && recordTime != null;
+            followsBackwardStep = previousTime != null && recordTime != null && recordTime.isBefore(previousTime);
         }
         if (startsRun(record)) {
             runStartTime = parseTime(record);

@@ -17,9 +17,12 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the searches of a coordinator's log in the background, a block of each in turn. It pauses between blocks, so
@@ -36,10 +39,16 @@ public final class SearchScheduler implements DecisionSource {
     /** A longer step has waited for the disk or through a stall, which used no CPU time. */
     private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(20);
 
+    private static final int MAX_RESUMABLE_JOB_COUNT = 16;
+
     private static final class Job {
         DecisionReport report;
         long polledAtNanos;
         long entryBytes;
+
+        /** Present while nobody polls the unfinished job. */
+        @Nullable
+        DecisionSearch suspendedSearch;
 
         Job(DecisionReport report) {
             this.report = report;
@@ -57,6 +66,13 @@ public final class SearchScheduler implements DecisionSource {
 
     private final double pauseRatio;
     private final Map<DecisionsRequest, Job> jobByRequest = new HashMap<>();
+
+    /**
+     * The continued searches whose final report no caller has seen, by their request without its id. After a backward step of the clock, a
+     * search can time out without a later time to continue from, and its repetition must then continue the same reader.
+     */
+    private final SequencedMap<DecisionsRequest, Job> resumableJobByKey = new LinkedHashMap<>();
+
     private final Queue<Step> steps = new ArrayDeque<>();
     private final LogReader.Shared shared;
     /** For the findings of all searches together, which take several times that in the heap. */
@@ -102,8 +118,23 @@ public final class SearchScheduler implements DecisionSource {
                             nodeId, "the coordinator has " + MAX_SEARCH_COUNT + " other searches")
                     .build();
         }
-        Job job = jobByRequest.computeIfAbsent(request, this::startJob);
+        DecisionsRequest key = request.toBuilder().clearSearchId().build();
+        Job job = jobByRequest.computeIfAbsent(
+                request, _ -> resumableJobByKey.containsKey(key) ? resumableJobByKey.get(key) : startJob(request));
         job.polledAtNanos = loop.nanoTime();
+        if (job.report.getFinished()) {
+            resumableJobByKey.remove(key, job);
+        } else if (request.hasFrom()) {
+            resumableJobByKey.putLast(key, job);
+            if (resumableJobByKey.size() > MAX_RESUMABLE_JOB_COUNT) {
+                resumableJobByKey.pollFirstEntry();
+            }
+        }
+        if (job.suspendedSearch != null) {
+            Step step = new Step(job, job.suspendedSearch);
+            job.suspendedSearch = null;
+            addStep(step);
+        }
         return job.report.toBuilder()
                 .setLegacyEnd(ScanCodec.encodeTime(endTime))
                 .build();
@@ -111,6 +142,11 @@ public final class SearchScheduler implements DecisionSource {
 
     private void removeAbandonedJobs() {
         jobByRequest.values().removeIf(job -> loop.nanoTime() - job.polledAtNanos > POLL_TIMEOUT_NANOS);
+        // Larger findings count against maxBytes only while they are polled.
+        resumableJobByKey
+                .values()
+                .removeIf(job ->
+                        job.entryBytes > 2L * DecisionSearch.MAX_REPORT_BYTES && !jobByRequest.containsValue(job));
     }
 
     private Job startJob(DecisionsRequest request) {
@@ -119,14 +155,16 @@ public final class SearchScheduler implements DecisionSource {
         Instant from = request.hasFrom() ? ScanCodec.decodeTime(request.getFrom()) : null;
         executor.submit(
                 () -> new DecisionSearch(nodeId, directory, request.getParcel(), from, shared),
-                search -> {
-                    steps.add(new Step(job, search));
-                    if (!isRunning) {
-                        runNextStep();
-                    }
-                },
+                search -> addStep(new Step(job, search)),
                 failure -> failJob(job, failure));
         return job;
+    }
+
+    private void addStep(Step step) {
+        steps.add(step);
+        if (!isRunning) {
+            runNextStep();
+        }
     }
 
     private void runNextStep() {
@@ -139,14 +177,19 @@ public final class SearchScheduler implements DecisionSource {
                         !jobByRequest.containsValue(step.job()) && step.search().lacksEarliestTimes())
                 .min(Comparator.comparingLong(step -> step.job().polledAtNanos))
                 .orElse(null);
-        steps.removeIf(step -> !jobByRequest.containsValue(step.job()) && !step.equals(indexingStep));
+        steps.stream()
+                .filter(step -> !jobByRequest.containsValue(step.job()) && !step.equals(indexingStep))
+                .forEach(step -> step.job().suspendedSearch = step.search());
+        steps.removeIf(step -> step.job().suspendedSearch != null);
         isRunning = !steps.isEmpty();
         if (!isRunning) {
             return;
         }
         Step step = steps.remove();
-        long usedBytes =
-                jobByRequest.values().stream().mapToLong(job -> job.entryBytes).sum();
+        long usedBytes = jobByRequest.values().stream()
+                .distinct()
+                .mapToLong(job -> job.entryBytes)
+                .sum();
         step.search().setAvailableBytes(Math.min(maxBytes - usedBytes + step.job().entryBytes, MAX_FINDING_BYTES));
         long startNanos = loop.nanoTime();
         executor.submit(

@@ -11,7 +11,6 @@ import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.DecisionReport;
 import io.shunt.protocol.wire.DecisionsRequest;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
 import io.shunt.testkit.SimulatedNode;
@@ -222,7 +221,6 @@ class LegacyLogTest {
         assertThat(countBlocks(search("P").decisions().getFirst().at())).isLessThan(10);
     }
 
-    /** Known issue: any record of that file can report a loss at later times. */
     @Test
     void searchFromATimeSkipsTheEarlierPartOfTheFileAfterABackwardStep() throws IOException {
         writeFile(3, List.of(formatEvent("start"), formatRecord("filler", 0)));
@@ -231,7 +229,53 @@ class LegacyLogTest {
 
         int blockCount = countBlocks(search("P").decisions().getFirst().at());
 
-        KnownIssue.expectFailure("less than", () -> assertThat(blockCount).isLessThan(10));
+        assertThat(blockCount).isLessThan(10);
+    }
+
+    @Test
+    void seekAfterABackwardStepSkipsNoGapRecordThatReportsLaterTimes() throws IOException {
+        writeFile(3, List.of(formatEvent("start"), formatRecord("filler", 0)));
+        Instant lostTime = time;
+        time = time.minusSeconds(60);
+        List<String> lines = listLinesAroundParcel(20_000, 0);
+        lines.set(
+                10_000,
+                "{\"type\":\"gap\",\"at\":\"%s\",\"from\":\"%s\",\"reason\":\"the buffer was full\""
+                        .formatted(RecordTimes.parseTime(lines.get(10_000)), lostTime));
+        writeFile(3, lines);
+
+        DecisionHistory history =
+                searchOnline("P", search("P").decisions().getFirst().at());
+
+        assertThat(history.decisions()).hasSize(1);
+        assertThat(history.gaps()).anyMatch(gap -> gap.reason().contains("the buffer was full"));
+    }
+
+    /** The times of the second file repeat those of the first, so no time marks the progress in the first. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void continuedSearchesEndAlthoughEachIsTooShortForTheFileBeforeABackwardStep(int pauseSeconds) throws IOException {
+        writeFile(3, listLinesAroundParcel(30_000, 0));
+        time = START;
+        writeRun(0);
+        SearchScheduler searches = createSearches(1, 1 << 20);
+        DecisionsRequest.Builder request = REQUEST.toBuilder();
+        DecisionReport report;
+
+        do {
+            assertThat(request.setSearchId(request.getSearchId() + 1).getSearchId())
+                    .as("search count")
+                    .isLessThan(30);
+            searches.pollSearch(request.build());
+            scheduler.runFor(Duration.ofMillis(100));
+            report = searches.pollSearch(request.build());
+            if (!report.getFinished() && report.getGapsList().getLast().hasFrom()) {
+                request.setFrom(report.getGapsList().getLast().getFrom());
+            }
+            scheduler.runFor(Duration.ofSeconds(pauseSeconds));
+        } while (!report.getFinished());
+
+        assertThat(report.getEntriesList()).hasSize(1);
     }
 
     @Test
