@@ -9,36 +9,59 @@ import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.query.execution.result.Decisions;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The results that are too large for the event loop, found no mapped file, or preceded the registration of the run. The spool writes a file of each in turn. */
+/**
+ * The results that are too large for the event loop, found no mapped file, or preceded the registration of the run. The spool
+ * writes a file of each in turn. While it stalls or fails, a {@link DirectWrite} takes over.
+ */
 final class BackgroundWrites {
     private static final int FRAMES_PER_FILE = 8;
     private static final long REGISTRATION_POLL_NANOS = MILLISECONDS.toNanos(2);
     private static final long NO_WRITE = Long.MAX_VALUE;
 
-    /** The iterator is first, so that comparing two jobs never compares their verdicts. */
-    private record Job(
-            Iterator<Decisions.Decision> remainingItems,
-            Decisions decisions,
-            Runnable onRecorded,
-            Consumer<Failure> onFailure) {}
+    /** A file normally takes a few milliseconds. */
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final class Job {
+        final Decisions decisions;
+        final Iterator<Decisions.Decision> remainingItems;
+        final Runnable onRecorded;
+        final Consumer<Failure> onFailure;
+        final boolean mayBypassStall;
+        int spooledCount;
+
+        /** Ends the direct write, or the job that has replaced this one after it. */
+        Cancellable successor = () -> {};
+
+        Job(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure, boolean mayBypassStall) {
+            this.mayBypassStall = mayBypassStall;
+            this.decisions = decisions;
+            this.remainingItems = decisions.items().iterator();
+            this.onRecorded = onRecorded;
+            this.onFailure = onFailure;
+        }
+    }
 
     private final EventLoop loop;
     private final Spool spool;
     private final SpoolFiles files;
-    private final Deque<Job> jobs = new ArrayDeque<>();
+    /** The jobs that wait for the spool. */
+    private final SequencedSet<Job> jobs = new LinkedHashSet<>();
     /** Only the spool's thread uses it. */
     private final FrameEncoder encoder = new FrameEncoder();
 
+    private final FrameEncoder directEncoder = new FrameEncoder();
+
     private long runningWriteMillis = NO_WRITE;
-    private Cancellable registrationTimer = () -> {};
+    private boolean isStalled;
+    private Cancellable timer = () -> {};
 
     BackgroundWrites(EventLoop loop, Spool spool, SpoolFiles files) {
         this.loop = loop;
@@ -47,10 +70,20 @@ final class BackgroundWrites {
     }
 
     Cancellable addJob(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
-        var job = new Job(decisions.items().iterator(), decisions, onRecorded, onFailure);
+        return addJob(new Job(decisions, onRecorded, onFailure, /* mayBypassStall= */ true));
+    }
+
+    private Cancellable addJob(Job job) {
         jobs.add(job);
-        writeNextFile();
-        return () -> jobs.remove(job);
+        if (isStalled) {
+            bypassStalledSpool(job);
+        } else {
+            writeNextFile();
+        }
+        return () -> {
+            jobs.remove(job);
+            job.successor.cancel();
+        };
     }
 
     /** Returns the time of the records that are being written, or {@link Long#MAX_VALUE}. */
@@ -62,43 +95,74 @@ final class BackgroundWrites {
         if (runningWriteMillis != NO_WRITE || jobs.isEmpty()) {
             return;
         }
+        timer.cancel();
         if (!spool.getRun().isRegistered()) {
-            registrationTimer.cancel();
-            registrationTimer = loop.schedule(REGISTRATION_POLL_NANOS, this::writeNextFile);
+            timer = loop.schedule(REGISTRATION_POLL_NANOS, this::writeNextFile);
             return;
         }
-        Job job = jobs.remove();
+        timer = loop.schedule(STALL_NANOS, () -> {
+            isStalled = true;
+            List.copyOf(jobs).forEach(this::bypassStalledSpool);
+        });
+        Job job = jobs.removeFirst();
         jobs.add(job);
         long atMillis = loop.wallTimeMillis();
         runningWriteMillis = atMillis;
         List<Frame> frames = new ArrayList<>();
         spool.writeFile(
                 () -> {
-                    while (frames.size() < FRAMES_PER_FILE
-                            && job.remainingItems().hasNext()) {
+                    while (frames.size() < FRAMES_PER_FILE && job.remainingItems.hasNext()) {
                         frames.add(encoder.encodeFrame(
-                                job.decisions(), job.remainingItems(), atMillis, Shipper.TARGET_ROW_BYTES));
+                                job.decisions, job.remainingItems, atMillis, Shipper.TARGET_ROW_BYTES));
                     }
                     return frames.stream().map(Frame::batch).toList();
                 },
                 fileId -> {
                     files.addFile(fileId, frames, atMillis);
-                    finishFile(job, job.remainingItems().hasNext() ? null : job.onRecorded());
+                    job.spooledCount += frames.stream()
+                            .mapToInt(frame -> frame.parcelHashes().length)
+                            .sum();
+                    finishFile(job, job.remainingItems.hasNext() ? null : job.onRecorded);
                 },
-                exception -> finishFile(
-                        job,
-                        () -> job.onFailure()
-                                .accept(Failures.create(
-                                        ErrorCode.OVERLOADED,
-                                        "cause=decision_log: the verdicts cannot be recorded: "
-                                                + exception.getMessage()))));
+                exception -> finishFile(job, () -> bypassFailedSpool(job, exception)));
     }
 
     /** {@code callback} is null if the job has further files. */
     private void finishFile(Job job, @Nullable Runnable callback) {
         runningWriteMillis = NO_WRITE;
+        isStalled = false;
+        timer.cancel();
         Runnable action = callback != null && jobs.remove(job) ? callback : () -> {};
         writeNextFile();
         action.run();
+    }
+
+    /** If no replica group takes the records either, the job starts again and waits for the spool. */
+    private void bypassStalledSpool(Job job) {
+        if (job.mayBypassStall && files.getShipper().hasUsableGroup()) {
+            jobs.remove(job);
+            startDirectWrite(
+                    job,
+                    () -> job.successor =
+                            addJob(new Job(job.decisions, job.onRecorded, job.onFailure, /* mayBypassStall= */ false)));
+        }
+    }
+
+    private void bypassFailedSpool(Job job, Exception exception) {
+        startDirectWrite(
+                job,
+                () -> job.onFailure.accept(Failures.create(
+                        ErrorCode.OVERLOADED,
+                        "cause=decision_log: the verdicts cannot be recorded: " + exception.getMessage())));
+    }
+
+    private void startDirectWrite(Job job, Runnable onUnconfirmed) {
+        job.successor = new DirectWrite(
+                loop,
+                files.getShipper(),
+                directEncoder,
+                job.decisions,
+                job.spooledCount,
+                isConfirmed -> (isConfirmed ? job.onRecorded : onUnconfirmed).run());
     }
 }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records the verdicts that one event loop sends to its callers: all those of a screen, and the flagged ones of a sweep or recall.
- * A record is in the {@link Spool} before its verdict is sent, and stays there until a replica group has confirmed it.
+ * A record is in the {@link Spool} before its verdict is sent, and stays there until a replica group has confirmed it. If the
+ * spool cannot take it, the verdict waits for that confirmation.
  */
 public final class DecisionLog implements Component, DecisionRecorder {
     /** Encoding more would delay the event loop by over a millisecond or two. */

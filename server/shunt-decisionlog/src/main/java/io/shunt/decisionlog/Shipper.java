@@ -158,7 +158,11 @@ final class Shipper {
     }
 
     boolean canTakeBacklog() {
-        return byteCount < MAX_BYTES_FOR_BACKLOG && groupById.values().stream().anyMatch(this::isUsable);
+        return byteCount < MAX_BYTES_FOR_BACKLOG && hasUsableGroup();
+    }
+
+    boolean hasUsableGroup() {
+        return groupById.values().stream().anyMatch(this::isUsable);
     }
 
     boolean isCongested() {

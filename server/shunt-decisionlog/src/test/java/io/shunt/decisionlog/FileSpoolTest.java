@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -385,8 +386,50 @@ class FileSpoolTest {
         }
 
         assertThat(cluster.log.isOverloaded()).isFalse();
-        assertThat(cluster.tryRecord(createScreen(10_000))).isFalse();
-        assertThat(cluster.readFeed(null).decisions()).hasSize(6_000);
+        assertThat(cluster.tryRecord(createScreen(10_000))).isTrue();
+        assertThat(cluster.readFeed(null).decisions()).hasSize(16_000);
+    }
+
+    /** After 28 s no mapped file is left. The crash loses the disk too, so only the replica group can have the records. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10_000})
+    void recordsInAReplicaGroupWhileTheDiskHangs(int scanCount, @TempDir Path emptyDirectory) {
+        cluster.spoolStepNanos = Duration.ofHours(1).toNanos();
+        cluster.runFor(Duration.ofSeconds(35));
+
+        for (int count = 0; count < 3; count++) {
+            Instant startTime = cluster.getTime();
+            assertThat(cluster.tryRecord(createScreen(scanCount))).isTrue();
+            assertThat(cluster.getTime()).isBefore(startTime.plusMillis(count == 0 ? 100 : 50));
+        }
+
+        cluster.spoolStepNanos = 1_000_000;
+        dataDirectory = emptyDirectory;
+        assertThat(cluster.startCoordinator().readFeed(null).decisions()).hasSize(3 * scanCount);
+    }
+
+    @Test
+    void directWriteContinuesAfterTheRecordsThatTheSpoolHasTaken() {
+        cluster.runFor(Duration.ofMillis(100));
+        var isRecorded = new CompletableFuture<Boolean>();
+        cluster.log.recordInBackground(
+                createScreen(50_000), () -> isRecorded.complete(true), _ -> isRecorded.complete(false));
+        cluster.spoolStepNanos = Duration.ofHours(1).toNanos();
+
+        assertThat(cluster.await(isRecorded)).isTrue();
+        assertThat(listParcels(cluster.readFeed(null).decisions()))
+                .hasSize(50_000)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void waitsForASlowDiskIfNoReplicaGroupConfirms() {
+        cluster.crashIntakes(0, 1, 2, 3);
+        cluster.recordScreen("first");
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.spoolStepNanos = Duration.ofMillis(300).toNanos();
+
+        assertThat(cluster.tryRecord(createScreen(5_000))).isTrue();
     }
 
     @Test
