@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.storage.TestCluster.Write;
 import io.shunt.storage.store.SegmentWriter;
@@ -21,6 +23,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QuorumWriterTest {
     private final TestCluster cluster = TestCluster.startDefault();
@@ -35,6 +39,33 @@ class QuorumWriterTest {
         assertThat(write.outcome).isNull();
         cluster.runFor(Duration.ofMillis(10));
         assertThat(write.outcome).isEqualTo("CONFIRMED");
+    }
+
+    /** A gateway deletes the scans of a refusal that is not temporary. The first retention is 120 s. */
+    @ParameterizedTest
+    @CsvSource({"false, 600, true", "false, 7200, false", "true, 7200, true"})
+    void refusalIsTemporaryIfAPendingIncreaseMayAdmitTheScan(
+            boolean isRetentionUnconfirmed, int ageSeconds, boolean isTemporary) {
+        ClusterState state = cluster.topology.getState();
+        cluster.publishTopology(state.toBuilder()
+                .setRetentionMillis(Duration.ofHours(1).toMillis())
+                .setIsRetentionUnconfirmed(isRetentionUnconfirmed)
+                .setRetentionIncrease(RetentionIncreases.startIncrease(state)));
+        List<Failure> failures = new ArrayList<>();
+
+        cluster.coordinator.getLoop().execute(() -> {
+            cluster.writer.writeWithinRetention(
+                    List.of(cluster.createScan(0, cluster.getTime().minusSeconds(ageSeconds))),
+                    SECONDS.toNanos(1),
+                    failures::add);
+            cluster.writer.flush(0);
+        });
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(failures).singleElement().satisfies(failure -> {
+            assertThat(failure.getCode()).isEqualTo("OUTSIDE_RETENTION");
+            assertThat(failure.getIsTemporary()).isEqualTo(isTemporary);
+        });
     }
 
     @Test

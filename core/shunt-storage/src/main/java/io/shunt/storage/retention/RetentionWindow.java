@@ -26,6 +26,7 @@ public final class RetentionWindow {
     private final long startOffsetMillis;
     private long retentionMillis;
     private RetentionIncrease increase = RetentionIncrease.getDefaultInstance();
+    private boolean isRetentionUnconfirmed;
 
     public RetentionWindow(EventLoop loop) {
         this.loop = loop;
@@ -39,6 +40,7 @@ public final class RetentionWindow {
         }
         retentionMillis = millis;
         increase = topology.getState().getRetentionIncrease();
+        isRetentionUnconfirmed = topology.getState().getIsRetentionUnconfirmed();
     }
 
     /** Keeps scans for {@code minRetentionMillis} until the next {@link #update}, if that is longer than the catalog's retention. */
@@ -87,6 +89,16 @@ public final class RetentionWindow {
         return getRange().toBuilder()
                 .setFromNanos(MILLISECONDS.toNanos(getExpiredBeforeMillis(presentMillis)))
                 .build();
+    }
+
+    /**
+     * Returns whether the end of a pending increase may make {@code epochNanos} writable. After a forced recovery, the intake nodes
+     * can also report a longer retention than the catalog's.
+     */
+    public boolean mayBecomeWritable(long epochNanos) {
+        return increase.hasPending()
+                && epochNanos < getWritableRange().getFromNanos()
+                && (isRetentionUnconfirmed || contains(getRange(), epochNanos));
     }
 
     public TimeRange getRange() {

@@ -169,11 +169,14 @@ public final class QuorumWriter implements Component, ScanWriter {
         List<EncodedScan> retained = scans.stream()
                 .filter(scan -> RetentionWindow.contains(range, Rows.toEpochNanos(scan.scannedAt())))
                 .toList();
+        boolean isTemporary =
+                scans.stream().anyMatch(scan -> window.mayBecomeWritable(Rows.toEpochNanos(scan.scannedAt())));
+        Failure outcome = refusal.toBuilder().setIsTemporary(isTemporary).build();
         startScanWrite(
                 retained,
                 checkAdmission(retained, range),
                 timeoutNanos,
-                failure -> onOutcome.accept(failure == null ? refusal : markTemporary(failure)));
+                failure -> onOutcome.accept(failure == null ? outcome : markTemporary(failure)));
     }
 
     /** The replicas' clocks can be wrong, so their refusal of a time that this node accepts is not final. */

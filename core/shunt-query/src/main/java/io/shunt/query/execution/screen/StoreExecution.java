@@ -118,8 +118,9 @@ public final class StoreExecution {
                 decoder.getScans().stream().collect(partitioningBy(scan -> ScanDecoder.isStationOpen(topology, scan)));
         Instant retainedFrom =
                 Instant.ofEpochMilli(loop.wallTimeMillis() - topology.getState().getRetentionMillis());
-        boolean haveExpired = requireNonNull(scansByIsOpen.get(false)).stream()
-                .allMatch(scan -> scan.scannedAt().isBefore(retainedFrom));
+        boolean haveExpired = !topology.getState().getIsRetentionUnconfirmed()
+                && requireNonNull(scansByIsOpen.get(false)).stream()
+                        .allMatch(scan -> scan.scannedAt().isBefore(retainedFrom));
         Failure refusal = haveExpired
                 ? Failures.create(
                         ErrorCode.OUTSIDE_RETENTION,
