@@ -9,3 +9,15 @@
 **Tests.** `AssertedRulesTest.manualBanStaysUnseen…` and `feedConflictsWithABanThatAnotherTokenRestored`.
 
 **Cost.** After another token reverts a feed's import, the feed needs one confirmation to delete the restored rules again.
+
+## Files of other tokens, and versions from before the upgrade
+
+The project's list of known issues kept two triggers. A colleague's file with `--source` and no digest counted as the feed's last file, and a version of 0.5.0 was skipped because it has no intent.
+
+**Fix.** Only the sender's own file counts as the last, and a version without an intent counts as an edit. A proposal still accepts any token's file, because analysts take turns under `require_approval`, and the approver sees the diff.
+Without that exception, four tests of proposals got conflicts.
+
+**Tests.** `feedConflictsWithABanThatAnotherTokensFileAdded`, `feedConflictsWithABanFromBeforeTheFinalization` and `feedsNewTokenDropsEarlierRulesFromItsSecondFile`.
+`sourceImportDropsAnotherTokensManualBanOnlyWithABaseVersion` began with one token dropping another's rule, which is now the conflict.
+
+**Cost.** A feed whose token gets another name needs one confirmation if its first file drops a rule. Until its first file after the finalization, so does dropping any rule that another token ever wrote.

@@ -32,3 +32,10 @@ Each of the three triggers has an expected failure in `ImportConflictTest`.
 **Cost.** A program that mixes API changes and such imports under one token needs `--overwrite`, or the changes in its file. A version has one more field.
 
 **Tests.** `ImportConflictTest.refusesToUndoAChangeOfTheSameTokenAfterItsLastImport` and `RulesCommandIT.refusesAScriptsImportThatUndoesAChangeOfItsTokenSinceItsLastImport`.
+
+## People at a terminal
+
+In 0.6.0, `--dir` gives a file the active version as its base only in a script. At a terminal, the import shows each removal and asks, as a remote import does.
+A script cannot be protected: the external contract requires its import to replace the catalog, and its request equals an intended deletion. `ChangeResolverTest.localImportUnderASharedTokenDeletesAColleaguesBan` remains an expected failure.
+
+**Test.** `RulesCommandIT.localImportAtATerminalAsksBeforeItRemovesARuleOfItsOwnToken`.

@@ -226,14 +226,48 @@ class AssertedRulesTest {
 
     @Test
     void sourceImportDropsAnotherTokensManualBanOnlyWithABaseVersion() {
-        fixture.callSuccessfully(createFeed("a", "b"), ALICE);
+        fixture.callSuccessfully(createFeed("a", "b"), BOB);
         fixture.callSuccessfully(createFeed("a"), BOB);
         fixture.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), ALICE);
 
-        assertConflict(createFeed("a"), "another token has edited: version 4 by alice");
+        assertConflict(createFeed("a"), "last file: version 4 by alice");
         fixture.callSuccessfully(createFeed("a", "manual"), BOB);
         fixture.callSuccessfully(createFeed("a"), BOB);
         assertThat(fixture.listRuleIds()).containsExactly("a", "ivory");
+    }
+
+    @Test
+    void feedConflictsWithABanThatAnotherTokensFileAdded() {
+        fixture.callSuccessfully(createFeed("a", "b"), BOB);
+        fixture.callSuccessfully(createFeed("a", "b", "manual"), ALICE);
+
+        assertConflict(createFeed("a", "b"), "version 3 by alice changed \"manual\"");
+        fixture.callSuccessfully(createFeed("a", "manual"), BOB);
+    }
+
+    @Test
+    void feedsNewTokenDropsEarlierRulesFromItsSecondFile() {
+        fixture.callSuccessfully(createFeed("a", "b", "c"), ALICE);
+
+        assertConflict(createFeed("a", "b"), "version 2 by alice changed \"c\"");
+        fixture.callSuccessfully(editOptions(createFeed("a", "b"), options -> options.setBaseVersion(2)), BOB);
+        fixture.callSuccessfully(createFeed("a"), BOB);
+        assertThat(fixture.listRuleIds()).containsExactly("a", "ivory");
+    }
+
+    @Test
+    void feedConflictsWithABanFromBeforeTheFinalization() {
+        var upgraded = new ProposalFixture(TestCluster.createUnfinalized(1, 1));
+        upgraded.callSuccessfully(createFeed("a", "b", "c"), BOB);
+        upgraded.callSuccessfully(createEdit(createRule("manual", "manual").withSource("feed")), ALICE);
+
+        upgraded.assertFails(createFeed("a", "b", "c"), BOB, ErrorCode.VERSION_CONFLICT, "changed \"manual\"");
+        upgraded.callSuccessfully(createFeed("a", "b", "manual"), BOB);
+        upgraded.cluster.finalizeUpgrade();
+        upgraded.assertFails(createFeed("a", "b"), BOB, ErrorCode.VERSION_CONFLICT, "changed \"manual\"");
+        upgraded.callSuccessfully(createFeed("a", "manual"), BOB);
+        upgraded.callSuccessfully(createFeed("a"), BOB);
+        assertThat(upgraded.listRuleIds()).containsExactly("a", "ivory");
     }
 
     @Test

@@ -61,8 +61,11 @@ final class ImportCommand implements Callable<Integer> {
                     new RuleChange.Replacement(requireNonNullElse(source, ""), requireNonNullElse(file.digest(), ""));
             CatalogRequest.Builder request =
                     publisher.createRequest(file.rules(), kind, "import of " + path.getFileName()).toBuilder();
+            // People share the token of --dir, so at a terminal they confirm each removal.
             request.getChangeRulesBuilder()
-                    .setReplacesOwnRules(connection.getDirectory() != null && !namesOtherBase(file, catalog));
+                    .setReplacesOwnRules(connection.getDirectory() != null
+                            && !publisher.asksAtTerminal()
+                            && !namesOtherBase(file, catalog));
             if (file.lacksFinalLineBreak()
                     && TruncatedFiles.appearsTruncated(
                             file.rules(), catalog.computeDiff(catalog.previewChange(request.build())))) {

@@ -166,14 +166,13 @@ final class Publisher {
     }
 
     /** Returns {@code request} with the base version whose diff the user has confirmed, or throws {@code refusal}. */
-    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
     private CatalogRequest confirmAtTerminal(
             Catalog catalog, CatalogRequest request, ShuntException refusal, PrintWriter output) {
         if (refusal.getCode() != ErrorCode.VERSION_CONFLICT || baseVersion != null) {
             throw refusal;
         }
-        Console console = System.console();
-        if (console == null || !console.isTerminal()) {
+        Console console = findTerminal();
+        if (console == null) {
             throw refusal;
         }
         RuleChangePreview preview = catalog.previewChange(request);
@@ -187,6 +186,17 @@ final class Publisher {
         CatalogRequest.Builder confirmed = request.toBuilder();
         confirmed.getChangeRulesBuilder().setBaseVersion(preview.baseVersion());
         return confirmed.build();
+    }
+
+    /** Returns whether a conflict is shown and confirmed instead of refused. */
+    boolean asksAtTerminal() {
+        return !isDryRun && findTerminal() != null;
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
+    private static @Nullable Console findTerminal() {
+        Console console = System.console();
+        return console != null && console.isTerminal() ? console : null;
     }
 
     /** Lists every deletion and modification, because a confirmation states that the user has seen them. */
@@ -204,8 +214,14 @@ final class Publisher {
             RuleDiff diff = RuleDiff.compute(catalog.listRules(previousVersion), rules);
             DiffPrinter.print(diff, MAX_PUBLISHED_DIFF_COUNT, MAX_PUBLISHED_DIFF_COUNT, output);
             output.printf(
-                    "Published version %d with %d %s%n",
-                    version, info.getRuleCount(), info.getRuleCount() == 1 ? "rule" : "rules");
+                    "Published version %d with %d %s%s%n",
+                    version,
+                    info.getRuleCount(),
+                    info.getRuleCount() == 1 ? "rule" : "rules",
+                    diff.isEmpty() && previousVersion > 0
+                            ? ", unchanged from version %d; it only records this change in the history"
+                                    .formatted(previousVersion)
+                            : "");
             if (previousVersion > 0 && !diff.isEmpty()) {
                 output.printf(
                         "To list the stored scans that this change affects, run: shunt recall --since-version %d%n",

@@ -63,7 +63,8 @@ class RulesCommandIT {
                     .contains("Müller 100")
                     .containsPattern("version(=|\":)\\d")
                     .doesNotContain(",=1+1");
-            assertThat(assertSucceeds(importText(text))).contains("0 added, 0 modified, 0 deleted");
+            assertThat(assertSucceeds(importText(text)))
+                    .contains("0 added, 0 modified, 0 deleted", "unchanged from version");
         }
     }
 
@@ -189,6 +190,24 @@ class RulesCommandIT {
         assertThat(getRules().version()).isEqualTo(baseVersion + 1);
         assertThat(runAtTerminal("y\n", arguments))
                 .contains("Published version " + (baseVersion + 2) + " with 201 rules");
+    }
+
+    @Test
+    void localImportAtATerminalAsksBeforeItRemovesARuleOfItsOwnToken() throws IOException, InterruptedException {
+        assumeThat(Path.of("/usr/bin/script"))
+                .as("util-linux provides the terminal")
+                .isExecutable();
+        Path file = Files.writeString(directory.resolve("rules.csv"), CATALOG);
+        assertSucceeds(importText(CATALOG + "urgent,block,Horn Traders,,\n"));
+
+        assertThat(runAtTerminal(
+                        "\n",
+                        "rules",
+                        "import",
+                        file.toString(),
+                        "--dir=" + CLUSTER.getDirectory().getRoot()))
+                .contains("- urgent: action=block", "[y/N]", "was not confirmed");
+        assertThat(getRules().version()).isEqualTo(baseVersion + 1);
     }
 
     @Test

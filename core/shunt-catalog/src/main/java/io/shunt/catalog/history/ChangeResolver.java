@@ -23,7 +23,8 @@ final class ChangeResolver {
     private ChangeResolver() {}
 
     /** Throws {@link ShuntException} if the request is invalid, or has a conflict that {@code base_version} cannot confirm. */
-    static ResolvedChange resolveChange(ChangeBase base, ChangeRules options, RuleDelta requested, String author) {
+    static ResolvedChange resolveChange(
+            ChangeBase base, ChangeRules options, RuleDelta requested, ChangeAuthor author) {
         if (restoresStoredRules(options) && requested.getSerializedSize() > 0) {
             throw ShuntException.invalidArgument("a revert or rollback takes no upsert or delete");
         }

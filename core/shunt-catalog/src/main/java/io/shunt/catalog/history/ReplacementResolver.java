@@ -42,7 +42,7 @@ final class ReplacementResolver {
     }
 
     /** Adds the replacement's diff and conflicts to the change. */
-    void resolveReplacement(String author) {
+    void resolveReplacement(ChangeAuthor author) {
         change.setKind(isMerge() ? ChangeIntent.Kind.KIND_MERGE : ChangeIntent.Kind.KIND_REPLACEMENT);
         if (!options.getBaseDigest().isEmpty()) {
             change.setFileOrigin(exportedVersion == null ? FileOrigin.UNKNOWN_EXPORT : FileOrigin.KNOWN_EXPORT);
@@ -88,7 +88,7 @@ final class ReplacementResolver {
         change.putRule(id, requested);
     }
 
-    private void addConflicts(String author) {
+    private void addConflicts(ChangeAuthor author) {
         if (exportedVersion != null && isMerge()) {
             // Equal content does not rule out a later change: a revert may have restored the exported rule.
             String laterChanges = base.describeLastChanges(
@@ -120,7 +120,7 @@ final class ReplacementResolver {
         }
     }
 
-    private void addUnseenBanConflict(RuleDiff diff, String author) {
+    private void addUnseenBanConflict(RuleDiff diff, ChangeAuthor author) {
         // The next import of a source may delete its rule, so that rule preserves no ban.
         List<String> ids = BanCoverage.findNarrowedRuleIds(
                 diff,
@@ -128,7 +128,7 @@ final class ReplacementResolver {
                         .map(CatalogCodec::decodeRule)
                         .filter(rule -> rule.source().isEmpty()));
         if (options.getReplacesOwnRules()) {
-            ids = base.findIdsWrittenByOthers(author, ids);
+            ids = base.findIdsWrittenByOthers(author.name(), ids);
         }
         if (!ids.isEmpty()) {
             String cause = options.getBaseDigest().isEmpty()

@@ -75,11 +75,11 @@ public final class RuleChanges {
             checkRuleCount(requested.getUpsertsCount(), Limits.MAX_RULE_COUNT);
             checkDistinctIds(requested.getDeletedIdsList());
             var base = new ChangeBase(state, baseVersion, table.getTable(state, baseVersion), cache);
-            ResolvedChange change = ChangeResolver.resolveChange(base, options, requested, request.getAuthor());
+            var author =
+                    new ChangeAuthor(request.getAuthor(), request.getHeader().hasProposeChange());
+            ResolvedChange change = ChangeResolver.resolveChange(base, options, requested, author);
             // The approver of a proposal sees what each upsert replaces.
-            if (change.getKind() == ChangeIntent.Kind.KIND_EDIT
-                    && !options.hasBaseVersion()
-                    && !request.getHeader().hasProposeChange()) {
+            if (change.getKind() == ChangeIntent.Kind.KIND_EDIT && !options.hasBaseVersion() && !author.isProposer()) {
                 UnseenBans.checkEdit(base, change, request.getAuthor());
             }
             ChangeIntent intent = ChangeIntents.createIntent(baseVersion, options, change);
@@ -115,7 +115,7 @@ public final class RuleChanges {
                             base,
                             ChangeRules.getDefaultInstance(),
                             CatalogCodec.parse(RuleDelta.parser(), proposal.getDelta()),
-                            proposal.getProposer());
+                            new ChangeAuthor(proposal.getProposer(), /* isProposer= */ true));
                     StoredVersion.Builder version = StoredVersion.newBuilder()
                             .setRequestKey(ProposedChanges.formatRequestKey(proposal.getId()));
                     version.getInfoBuilder()

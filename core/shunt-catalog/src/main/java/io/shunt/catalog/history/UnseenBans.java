@@ -65,8 +65,8 @@ final class UnseenBans {
     }
 
     /**
-     * A source's file may drop what an earlier file of that source listed, but not what another token has written since then with
-     * an edit, an export or a revert. If the file is an export, every later change is unseen, because people can share a token.
+     * A source's file may drop what its token's last file of that source listed, but not what another token has written since then.
+     * If the file is an export, every later change is unseen, because people can share a token.
      */
     static void checkSource(
             ChangeBase base,
@@ -74,7 +74,7 @@ final class UnseenBans {
             RuleDiff diff,
             String source,
             @Nullable VersionInfo exportedVersion,
-            String author) {
+            ChangeAuthor author) {
         FileOrigin origin = change.getFileOrigin();
         List<StoredVersion> unseenVersions = exportedVersion == null
                 ? listVersionsAfterLastFile(base, source, author, origin)
@@ -102,7 +102,7 @@ final class UnseenBans {
                     .formatted(
                             source,
                             switch (origin) {
-                                case NO_EXPORT -> "another token has edited";
+                                case NO_EXPORT -> "another token has written since this token's last file";
                                 case KNOWN_EXPORT -> "were written after the export that its base_digest names";
                                 case UNKNOWN_EXPORT ->
                                     "were edited here, and its base_digest is not of this catalog's history";
@@ -114,17 +114,23 @@ final class UnseenBans {
     /** Returns whether a feed's file lists a rule that another token has written since the feed's last file. */
     static boolean listsUnseenRule(ChangeBase base, ChangeIntent intent, String author) {
         Set<String> ids = new HashSet<>(ChangeIntents.listUnchangedIds(intent));
-        return listVersionsAfterLastFile(base, intent.getSource(), author, FileOrigin.NO_EXPORT).stream()
+        return listVersionsAfterLastFile(
+                        base,
+                        intent.getSource(),
+                        new ChangeAuthor(author, /* isProposer= */ true),
+                        FileOrigin.NO_EXPORT)
+                .stream()
                 .flatMap(ChangeBase::streamWrittenIds)
                 .anyMatch(ids::contains);
     }
 
     /**
-     * Lists, newest first, the versions since the last file of {@code source} that is no export. A feed has seen its own token's.
-     * Another catalog's export has seen only the earlier such exports of its token.
+     * Lists, newest first, the versions since {@code author}'s last file of {@code source} that is no export. A feed has seen its own
+     * token's. Another catalog's export has seen only the earlier such exports of its token. A version from before cluster version 7
+     * has no intent, so it counts as an edit. For a proposal, any token's file counts as the last.
      */
     private static List<StoredVersion> listVersionsAfterLastFile(
-            ChangeBase base, String source, String author, FileOrigin origin) {
+            ChangeBase base, String source, ChangeAuthor author, FileOrigin origin) {
         long seenVersion = 0;
         List<StoredVersion> unseenVersions = new ArrayList<>();
         for (StoredVersion stored : base.listVersionsAfter(0)) {
@@ -132,12 +138,14 @@ final class UnseenBans {
                 break;
             }
             ChangeIntent intent = stored.getIntent();
-            boolean isSeen = stored.getInfo().getAuthor().equals(author)
-                    && (origin == FileOrigin.NO_EXPORT || intent.getHasUnknownBase());
-            if (ChangeIntents.replacesSource(intent, source) && !intent.getIsExport()) {
+            boolean isOwn = stored.getInfo().getAuthor().equals(author.name());
+            boolean isSeen = isOwn && (origin == FileOrigin.NO_EXPORT || intent.getHasUnknownBase());
+            if ((isOwn || author.isProposer())
+                    && ChangeIntents.replacesSource(intent, source)
+                    && !intent.getIsExport()) {
                 // A proposal keeps the rules that were added after its base, although its file does not list them.
                 seenVersion = Math.max(seenVersion, intent.getBaseVersion());
-            } else if (!isSeen && stored.hasIntent()) {
+            } else if (!isSeen) {
                 unseenVersions.add(stored);
             }
         }
