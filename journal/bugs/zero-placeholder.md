@@ -5,8 +5,9 @@
 **Cause.** The check for placeholders covered three fields and only `0`.
 
 **Fix.** The catalog refuses the first and the last. A CSV or xlsx file that is no export needs `'0` for that weight; JSON has no empty cells, so it is exempt.
-`max_value_cents` 0 stays accepted, because a declared value of 0 is an ordinary thing to inspect, and its file equals the damaged one.
+A declared value of 0 is an ordinary thing to inspect, so `max_value_cents` needs `'0` only if no row leaves that column empty: a program that fills empty cells fills them all.
+A program's file to which someone has added a row with an empty cell still passes.
 
-**Tests.** `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and the expected failure `acceptsAMaxValueOfZero…`.
+**Tests.** `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and `rejectsAMaxValueOfZero…`.
 
-**Cost.** A file that means `max_weight_g` 0 must add the `'`.
+**Cost.** A file that means `max_weight_g` 0 must add the `'`, and so must one that sets `max_value_cents` in every row.

@@ -4,8 +4,8 @@ import java.util.regex.Matcher;
 
 /** A spreadsheet's comparison of a cell with a constant, such as {@code >=100}. */
 record Comparison(String operator, double operand) {
-    static final String REGEX =
-            "\\h*(?<operator><>|[<>]=?|=)\\h*(?<operand>[+-]?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d+)?)\\h*";
+    static final String NUMBER = "[+-]?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d+)?";
+    static final String REGEX = "\\h*(?<operator><>|[<>]=?|=)\\h*(?<operand>" + NUMBER + ")\\h*";
 
     /** The pattern of {@code matcher} contains {@link #REGEX}. */
     static Comparison fromMatch(Matcher matcher) {

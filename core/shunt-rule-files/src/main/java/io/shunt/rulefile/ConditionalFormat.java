@@ -2,22 +2,23 @@ package io.shunt.rulefile;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoublePredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.poi.ss.util.CellAddress;
 import org.apache.poi.ss.util.CellRangeAddress;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A rule of conditional formatting that sets a number format.
+ * A rule of conditional formatting that sets a number format or a color.
  *
- * @param condition null unless the rule compares its cell with a constant; it may then apply to any value
+ * @param condition holds for any value, unless the rule compares its cell with constants
  */
-record ConditionalFormat(
-        List<CellRangeAddress> ranges,
-        String format,
-        @Nullable Comparison condition) {
+record ConditionalFormat(List<CellRangeAddress> ranges, Appearance appearance, DoublePredicate condition) {
+    record Appearance(String format, CellColors colors) {
+        static final Appearance UNCHANGED = new Appearance("General", CellColors.INHERITED);
+    }
+
     private static final Map<String, String> OPERATOR_BY_NAME = Map.of(
             "equal",
             "=",
@@ -34,11 +35,32 @@ record ConditionalFormat(
 
     private static final Pattern EXPRESSION = Pattern.compile("(?<cell>\\$?[A-Z]+\\d+)" + Comparison.REGEX);
 
-    /** The arguments are the attributes {@code sqref} and {@code operator}, and the text of the first {@code formula}. */
-    static ConditionalFormat parse(String references, String format, String operatorName, String formula) {
+    /** The arguments are the attributes {@code sqref} and {@code operator}, and the text of each {@code formula}. */
+    static ConditionalFormat parse(
+            String references, Appearance appearance, String operatorName, List<String> formulas) {
         List<CellRangeAddress> ranges = Stream.of(references.strip().split(" +"))
                 .map(CellRangeAddress::valueOf)
                 .toList();
+        return new ConditionalFormat(
+                ranges,
+                appearance,
+                operatorName.matches("between|notBetween")
+                        ? parseRange(operatorName.equals("between"), formulas)
+                        : parseComparison(ranges, operatorName, formulas.isEmpty() ? "" : formulas.getFirst()));
+    }
+
+    /** A spreadsheet accepts the inclusive bounds in either order. */
+    private static DoublePredicate parseRange(boolean isInside, List<String> formulas) {
+        if (formulas.size() != 2
+                || !formulas.stream().allMatch(formula -> formula.strip().matches(Comparison.NUMBER))) {
+            return _ -> true;
+        }
+        double[] bounds =
+                formulas.stream().mapToDouble(Double::parseDouble).sorted().toArray();
+        return value -> (value >= bounds[0] && value <= bounds[1]) == isInside;
+    }
+
+    private static DoublePredicate parseComparison(List<CellRangeAddress> ranges, String operatorName, String formula) {
         CellRangeAddress first = ranges.getFirst();
         // A formula is written for the first cell of its range.
         String cell =
@@ -51,20 +73,28 @@ record ConditionalFormat(
         boolean comparesOwnCell = expression.matches()
                 && (expression.group("cell").equals(cell)
                         || (hasOneColumn && expression.group("cell").equals("$" + cell)));
-        return new ConditionalFormat(ranges, format, comparesOwnCell ? Comparison.fromMatch(expression) : null);
+        return comparesOwnCell ? Comparison.fromMatch(expression)::matches : _ -> true;
     }
 
     boolean containsCell(int rowIndex, int columnIndex) {
         return ranges.stream().anyMatch(range -> range.isInRange(rowIndex, columnIndex));
     }
 
-    boolean mayMisrepresentNumber(double value) {
-        return (condition == null || condition.matches(value))
-                && (NumberFormats.hidesValue(format, value) || NumberFormats.scalesValue(format, value));
+    boolean mayMisrepresentNumber(double value, CellColors cellColors) {
+        String format = appearance.format();
+        return condition.test(value)
+                && (NumberFormats.hidesValue(format, value)
+                        || NumberFormats.scalesValue(format, value)
+                        || cellColors
+                                .applyOverrides(appearance.colors())
+                                .applyOverrides(NumberFormats.getColors(format, value))
+                                .hidesValue());
     }
 
     /** A spreadsheet orders text after every number. */
-    boolean mayHideText() {
-        return (condition == null || condition.matches(Double.POSITIVE_INFINITY)) && NumberFormats.hidesText(format);
+    boolean mayHideText(CellColors cellColors) {
+        return condition.test(Double.POSITIVE_INFINITY)
+                && (NumberFormats.hidesText(appearance.format())
+                        || cellColors.applyOverrides(appearance.colors()).hidesValue());
     }
 }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,6 +46,14 @@ final class RuleTable {
     private @Nullable Long baseVersion;
     private @Nullable String baseDigest;
 
+    /** The first rule that a {@code max_value_cents} of 0 narrows. */
+    private @Nullable RowPosition firstZeroValue;
+
+    /** Whether the file shows that its writer does not put 0 into an empty {@code max_value_cents}. */
+    private boolean hasEmptyMaxValue;
+
+    private record RowPosition(long position, int rowIndex) {}
+
     RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
         this.collector = collector;
         this.commaGroupsDigits = commaGroupsDigits;
@@ -75,6 +82,16 @@ final class RuleTable {
         return baseDigest;
     }
 
+    /** Returns the rules after the last row, or throws the errors of all rows. */
+    List<Rule> getRules() {
+        // A declared value of 0 is an ordinary thing to inspect, so only a column without any empty cell is doubtful.
+        if (firstZeroValue != null && !hasEmptyMaxValue) {
+            collector.addError(
+                    firstZeroValue.position(), describeZeroBound(RuleField.MAX_VALUE_CENTS, firstZeroValue.rowIndex()));
+        }
+        return collector.getRules();
+    }
+
     static String formatAddress(int rowIndex, int columnIndex) {
         return "cell " + new CellAddress(rowIndex, columnIndex).formatAsString();
     }
@@ -85,7 +102,7 @@ final class RuleTable {
             return;
         }
         if (!columns.isEmpty()) {
-            collector.add(position, () -> parseRule(rowIndex, cells));
+            collector.add(position, () -> parseRule(position, rowIndex, cells));
         } else if (isHeader(cells)) {
             parseHeader(position, cells);
         } else if (cells.stream().anyMatch(CellText::isAction)) {
@@ -125,7 +142,7 @@ final class RuleTable {
         }
     }
 
-    private Rule parseRule(int rowIndex, List<String> cells) {
+    private Rule parseRule(long position, int rowIndex, List<String> cells) {
         if (cells.size() < columns.size()) {
             throw ShuntException.invalidArgument("short row with %d fields, expected %d; the file may be truncated"
                     .formatted(cells.size(), columns.size()));
@@ -143,24 +160,30 @@ final class RuleTable {
         }
         builder.setText(RuleField.NOTE, String.join("; ", notes));
         Rule rule = builder.build();
-        checkNoZeroWeight(rule, cells, rowIndex);
+        hasEmptyMaxValue |= rule.conditions().maxValueCents() == null;
+        if (hasDoubtfulZero(RuleField.MAX_WEIGHT_G, rule, cells)) {
+            throw ShuntException.invalidArgument(describeZeroBound(RuleField.MAX_WEIGHT_G, rowIndex));
+        }
+        if (firstZeroValue == null && hasDoubtfulZero(RuleField.MAX_VALUE_CENTS, rule, cells)) {
+            firstZeroValue = new RowPosition(position, rowIndex);
+        }
         return rule;
     }
 
-    /** Programs write 0 for an empty cell, and every parcel weighs more. An export has that bound only if the catalog does. */
-    private void checkNoZeroWeight(Rule rule, List<String> cells, int rowIndex) {
-        int index = columns.indexOf(RuleField.MAX_WEIGHT_G);
-        if (baseDigest == null
-                && Objects.equals(rule.conditions().maxWeightG(), 0L)
-                && !RuleField.strip(cells.get(index)).startsWith("'")
+    /** Programs write 0 for an empty cell. An export has that bound only if the catalog does. */
+    private boolean hasDoubtfulZero(RuleField bound, Rule rule, List<String> cells) {
+        return baseDigest == null
+                && bound.getValues(rule).equals(List.of("0"))
+                && !RuleField.strip(cells.get(columns.indexOf(bound))).startsWith("'")
                 && RuleField.ALL.stream()
-                        .anyMatch(other -> other != RuleField.MAX_WEIGHT_G
+                        .anyMatch(other -> other != bound
                                 && other.isCondition()
-                                && !other.getValues(rule).isEmpty())) {
-            throw ShuntException.invalidArgument(
-                    "max_weight_g=0 looks like a placeholder for no value, and would keep the rule's other conditions from matching; clear the cell, or write '0 if it is meant (%s)"
-                            .formatted(formatAddress(rowIndex, index)));
-        }
+                                && !other.getValues(rule).isEmpty());
+    }
+
+    private String describeZeroBound(RuleField bound, int rowIndex) {
+        return "%s=0 looks like a placeholder for no value, and would keep the rule's other conditions from matching; clear each such cell, or write '0 if it is meant (%s)"
+                .formatted(bound, formatAddress(rowIndex, columns.indexOf(bound)));
     }
 
     /**

@@ -69,7 +69,7 @@ final class RuleWorkbook {
         return sheet.rows().entrySet().stream()
                 .limit(RuleTable.MAX_HEADER_ROW)
                 .filter(row -> RuleTable.isHeader(row.getValue().values().stream()
-                        .map(cell -> cell instanceof TextCell(String text, String _) ? text : "")
+                        .map(cell -> cell instanceof TextCell textCell ? textCell.text() : "")
                         .toList()))
                 .map(Map.Entry::getKey)
                 .findFirst()
@@ -83,7 +83,7 @@ final class RuleWorkbook {
                 .forEach(range -> fillMergedRange(sheet, range));
         sheet.rows().forEach((rowIndex, cells) -> addRow(rowIndex, cells, sheet.conditionalFormats()));
         return new RuleFile(
-                collector.getRules(),
+                table.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
                 /* lacksFinalLineBreak= */ false,
@@ -119,6 +119,7 @@ final class RuleWorkbook {
             int columnIndex = entry.getKey();
             try {
                 texts.set(columnIndex, formatCell(entry.getValue(), table.getField(columnIndex)));
+                checkColors(entry.getValue(), table.getField(columnIndex));
                 checkConditionalFormats(entry.getValue(), rowIndex, columnIndex, formats);
             } catch (ShuntException e) {
                 collector.addError(
@@ -129,6 +130,21 @@ final class RuleWorkbook {
         table.addRow(rowIndex + 1L, rowIndex, texts);
     }
 
+    /** A condition that nobody sees narrows its rule. */
+    private static void checkColors(Cell cell, @Nullable RuleField field) {
+        CellColors colors = switch (cell) {
+            case TextCell text when !text.text().isBlank() -> text.colors();
+            case NumberCell number ->
+                number.colors()
+                        .applyOverrides(NumberFormats.getColors(number.format().getFormat(), number.value()));
+            default -> CellColors.INHERITED;
+        };
+        if (field != null && field.isCondition() && colors.hidesValue()) {
+            throw ShuntException.invalidArgument(
+                    "holds a value that its font color hides; clear the cell, or give its font another color than its fill");
+        }
+    }
+
     private void checkConditionalFormats(Cell cell, int rowIndex, int columnIndex, List<ConditionalFormat> formats) {
         RuleField field = table.getField(columnIndex);
         if (field == null || field == RuleField.NOTE) {
@@ -137,18 +153,20 @@ final class RuleWorkbook {
         for (ConditionalFormat format : formats) {
             if (format.containsCell(rowIndex, columnIndex)
                     && (cell instanceof NumberCell number
-                            ? format.mayMisrepresentNumber(number.value())
-                            : format.mayHideText())) {
+                            ? format.mayMisrepresentNumber(number.value(), number.colors())
+                            : cell instanceof TextCell text
+                                    && !text.text().isBlank()
+                                    && format.mayHideText(text.colors()))) {
                 throw ShuntException.invalidArgument(
-                        "holds a value that the conditional format %s may hide or scale; clear the cell, or remove that format"
-                                .formatted(RuleField.quote(format.format())));
+                        "holds a value that the conditional format of %s may hide or scale; clear the cell, or remove that format"
+                                .formatted(format.ranges().getFirst().formatAsString()));
             }
         }
     }
 
     private String formatCell(Cell cell, @Nullable RuleField field) {
         return switch (cell) {
-            case TextCell(String text, String format) -> {
+            case TextCell(String text, String format, CellColors _) -> {
                 if (field != null && field != RuleField.NOTE && !text.isBlank() && NumberFormats.hidesText(format)) {
                     throw ShuntException.invalidArgument(
                             "holds %s, which the number format %s hides; clear the cell, or format it as text"

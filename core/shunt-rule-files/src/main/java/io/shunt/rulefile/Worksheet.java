@@ -18,10 +18,11 @@ record Worksheet(
     /** A typed value, or the stored result of a formula. */
     sealed interface Cell {}
 
-    record TextCell(String text, String format) implements Cell {}
+    record TextCell(String text, String format, CellColors colors) implements Cell {}
 
     /** Dates and percentages are numbers too; only {@code format} tells them apart. */
-    record NumberCell(double value, ExcelNumberFormat format, boolean sheetHidesZeros) implements Cell {}
+    record NumberCell(double value, ExcelNumberFormat format, CellColors colors, boolean sheetHidesZeros)
+            implements Cell {}
 
     /** A cell whose value is unknown. {@code problem} completes a sentence that starts with the cell's address. */
     record InvalidCell(String problem) implements Cell {}

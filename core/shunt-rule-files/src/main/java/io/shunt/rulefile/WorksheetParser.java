@@ -40,8 +40,10 @@ import org.apache.poi.xssf.eventusermodel.ReadOnlySharedStringsTable;
 import org.apache.poi.xssf.eventusermodel.XSSFReader;
 import org.apache.poi.xssf.model.SharedStrings;
 import org.apache.poi.xssf.model.StylesTable;
+import org.apache.poi.xssf.usermodel.XSSFCellStyle;
 import org.apache.poi.xssf.usermodel.XSSFRichTextString;
 import org.jspecify.annotations.Nullable;
+import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDxf;
 import org.xml.sax.SAXException;
 
 /**
@@ -57,6 +59,7 @@ final class WorksheetParser {
     private final @Nullable StylesTable styles;
     private final Set<String> hiddenSheetNames = new HashSet<>();
     private final Map<Integer, ExcelNumberFormat> formatByStyleIndex = new HashMap<>();
+    private final Map<Integer, CellColors> colorsByStyleIndex = new HashMap<>();
     private boolean hasOutdatedResults;
 
     /** The ranges of the array and data table formulas that reach the current row. Only their first cell stores the formula. */
@@ -168,12 +171,19 @@ final class WorksheetParser {
         }
     }
 
-    /** Returns the rule as a function of its references, unless it sets no number format that can hide a value. */
+    /** Returns the rule as a function of its references, unless it sets no number format or color that can hide a value. */
     private Optional<Function<String, ConditionalFormat>> parseConditionalRule(XMLStreamReader xml)
             throws XMLStreamException {
         String type = getAttribute(xml, "type", "");
         String operatorName = type.equals("cellIs") ? getAttribute(xml, "operator", "") : "";
-        String format = findDifferentialFormat(Integer.parseInt(getAttribute(xml, "dxfId", "-1")));
+        int styleIndex = Integer.parseInt(getAttribute(xml, "dxfId", "-1"));
+        String format = "General";
+        CellColors colors = CellColors.INHERITED;
+        if (styles != null && styleIndex >= 0 && styleIndex < styles._getDXfsSize()) {
+            CTDxf style = styles.getDxfAt(styleIndex);
+            format = style.isSetNumFmt() ? style.getNumFmt().getFormatCode() : format;
+            colors = CellColors.fromDifferentialFormat(style, styles);
+        }
         List<String> formulas = new ArrayList<>();
         while (findNextElement(xml, "cfRule")) {
             switch (xml.getLocalName()) {
@@ -182,20 +192,12 @@ final class WorksheetParser {
                 default -> {}
             }
         }
-        String formula = formulas.isEmpty() ? "" : formulas.getFirst();
+        var appearance = new ConditionalFormat.Appearance(format, colors);
         // An error is refused anyway, and a blank cell has no value to hide.
-        return Optional.ofNullable(type.matches("containsErrors|containsBlanks") ? null : format)
-                .map(code -> references -> ConditionalFormat.parse(references, code, operatorName, formula));
-    }
-
-    private @Nullable String findDifferentialFormat(int index) {
-        if (styles == null
-                || index < 0
-                || index >= styles._getDXfsSize()
-                || !styles.getDxfAt(index).isSetNumFmt()) {
-            return null;
-        }
-        return styles.getDxfAt(index).getNumFmt().getFormatCode();
+        return type.matches("containsErrors|containsBlanks")
+                        || appearance.equals(ConditionalFormat.Appearance.UNCHANGED)
+                ? Optional.empty()
+                : Optional.of(references -> ConditionalFormat.parse(references, appearance, operatorName, formulas));
     }
 
     private @Nullable Cell parseCell(XMLStreamReader xml, int rowIndex, int columnIndex) throws XMLStreamException {
@@ -235,17 +237,26 @@ final class WorksheetParser {
 
     private Cell createCell(String type, String value, int styleIndex) {
         ExcelNumberFormat format = formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat);
+        CellColors colors = colorsByStyleIndex.computeIfAbsent(styleIndex, this::readColors);
         return switch (type) {
             case "s" ->
                 new TextCell(
-                        sharedStrings.getItemAt(Integer.parseInt(value.strip())).getString(), format.getFormat());
+                        sharedStrings.getItemAt(Integer.parseInt(value.strip())).getString(),
+                        format.getFormat(),
+                        colors);
             // This decodes escapes such as _x000D_.
-            case "str", "inlineStr" -> new TextCell(new XSSFRichTextString(value).getString(), format.getFormat());
-            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE", format.getFormat());
-            case "n" -> new NumberCell(Double.parseDouble(value), format, hidesZeros);
+            case "str", "inlineStr" ->
+                new TextCell(new XSSFRichTextString(value).getString(), format.getFormat(), colors);
+            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE", format.getFormat(), colors);
+            case "n" -> new NumberCell(Double.parseDouble(value), format, colors, hidesZeros);
             case "d" -> new InvalidCell(RuleWorkbook.describeDate(value));
             default -> new InvalidCell("has the error " + RuleField.quote(value));
         };
+    }
+
+    private CellColors readColors(int styleIndex) {
+        XSSFCellStyle style = styles == null ? null : styles.getStyleAt(styleIndex);
+        return style == null ? CellColors.INHERITED : CellColors.fromStyle(style);
     }
 
     private ExcelNumberFormat readNumberFormat(int styleIndex) {

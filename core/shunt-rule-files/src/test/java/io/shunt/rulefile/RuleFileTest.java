@@ -21,7 +21,6 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleJson;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.RandomRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -349,11 +348,15 @@ class RuleFileTest {
     }
 
     @Test
-    void acceptsAMaxValueOfZeroThatAProgramWroteForAnEmptyCell() {
-        KnownIssue.expectFailure(
-                "to raise a throwable",
-                () -> assertThatThrownBy(
-                        () -> parse("id,action,party,max_value_cents\na,block,Velmatek,0\n".getBytes(UTF_8))));
+    void rejectsAMaxValueOfZeroThatAProgramWroteForAnEmptyCell() throws IOException {
+        String csv = "id,action,party,max_value_cents\na,block,Velmatek,%s\nb,block,Quorvane,%s\n";
+        List<Rule> escaped = parse(csv.formatted("'0", "500").getBytes(UTF_8));
+
+        assertRejected("id,action,party,max_value_cents\na,block,Velmatek,0\n".getBytes(UTF_8), "placeholder");
+        assertRejected(csv.formatted("500", "0.0").getBytes(UTF_8), "line 3: max_value_cents=0");
+        assertThat(escaped.getFirst().conditions().maxValueCents()).isZero();
+        assertThat(parse(exportCsv(escaped))).isEqualTo(escaped);
+        assertThat(parse(csv.formatted("0", "").getBytes(UTF_8))).hasSize(2);
     }
 
     @Test

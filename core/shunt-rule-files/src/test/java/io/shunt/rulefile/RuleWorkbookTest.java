@@ -155,6 +155,11 @@ class RuleWorkbookTest {
             0    | expression |             | $D2=0  | true
             2500 | expression |             | D2=0   | false
             2500 | expression |             | $E2=0  | true
+            2500 | cellIs     | between     | 0</formula><formula>9    | false
+            2500 | cellIs     | between     | 2500</formula><formula>9 | true
+            2500 | cellIs     | between     | 0</formula><formula>E2   | true
+            2500 | cellIs     | notBetween  | 1</formula><formula>9000 | false
+            0    | cellIs     | notBetween  | 1</formula><formula>9000 | true
             """)
     void rejectsNumberThatAConditionalFormatMayHide(
             int value, String type, String operator, String formula, boolean isRejected) throws IOException {
@@ -175,6 +180,54 @@ class RuleWorkbookTest {
         } else {
             assertThat(readValues(workbook, "max_value_cents")).containsExactly("2500", "");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            max_value_cents | FFFFFF |        | 0           | true
+            max_value_cents | F2F2F2 |        | 0           | true
+            keyword         | FFFFFF |        | @           | true
+            max_value_cents | C00000 | C00000 | 0           | true
+            max_value_cents |        | 000000 | 0           | true
+            max_value_cents |        |        | [White]0    | true
+            max_value_cents |        |        | 0;[White]-0 | false
+            max_value_cents |        | C00000 | [White]0    | false
+            max_value_cents | FFFFFF | C00000 | 0           | false
+            max_value_cents | BFBFBF |        | 0           | false
+            note            | FFFFFF |        | 0           | false
+            """)
+    void rejectsConditionThatItsFontColorHides(
+            String field, String font, String fill, String format, boolean isRejected) throws IOException {
+        byte[] workbook = createWorkbook(field, sheet -> {
+            if (format.equals("@")) {
+                sheet.value(1, 3, "old");
+            } else {
+                sheet.value(1, 3, 2500);
+            }
+            sheet.style(1, 3).format(format).fontColor(font).fillColor(fill).set();
+        });
+
+        if (isRejected) {
+            assertThatThrownBy(() -> readValues(workbook, field)).hasMessageContainingAll("cell D2", "font color");
+        } else {
+            assertThat(readValues(workbook, field)).containsExactly("2500", "");
+        }
+    }
+
+    @Test
+    void rejectsNumberThatAConditionalFontColorHides() throws IOException {
+        byte[] workbook = replaceXml(
+                createWithNumber("max_value_cents", 0, "0"),
+                "</sheetData>",
+                "$0<conditionalFormatting sqref=\"D2:D9\"><cfRule type=\"cellIs\" dxfId=\"0\" operator=\"equal\"><formula>0</formula></cfRule></conditionalFormatting>");
+        String styles = "<dxfs><dxf><font><color rgb=\"FFFFFFFF\"/></font>%s</dxf></dxfs></styleSheet>";
+        String fill = "<fill><patternFill><bgColor rgb=\"FFC00000\"/></patternFill></fill>";
+        byte[] hidden = replaceXml(workbook, "(<dxfs.*)?</styleSheet>", styles.formatted(""));
+        byte[] highlighted = replaceXml(workbook, "(<dxfs.*)?</styleSheet>", styles.formatted(fill));
+
+        assertThatThrownBy(() -> readValues(hidden, "max_value_cents"))
+                .hasMessageContainingAll("cell D2", "conditional format");
+        assertThat(readValues(highlighted, "max_value_cents")).containsExactly("0", "");
     }
 
     @Test

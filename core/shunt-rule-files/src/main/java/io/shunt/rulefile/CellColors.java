@@ -1,0 +1,64 @@
+package io.shunt.rulefile;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.stream.IntStream;
+import org.apache.poi.ss.usermodel.FillPatternType;
+import org.apache.poi.xssf.model.StylesTable;
+import org.apache.poi.xssf.usermodel.XSSFCellStyle;
+import org.apache.poi.xssf.usermodel.XSSFColor;
+import org.jspecify.annotations.Nullable;
+import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDxf;
+
+/** The RGB colors that a style sets. One that is null is inherited, and by default the font is black and the fill white. */
+record CellColors(@Nullable Integer font, @Nullable Integer fill) {
+    private static final int BLACK = 0;
+    private static final int WHITE = 0xFFFFFF;
+
+    static final CellColors INHERITED = new CellColors(null, null);
+    static final CellColors WHITE_FONT = new CellColors(WHITE, null);
+
+    /** Covers the lightest gray of a spreadsheet's palette, F2F2F2, on white. */
+    private static final int MAX_HIDING_CHANNEL_DIFFERENCE = 16;
+
+    static CellColors fromStyle(XSSFCellStyle style) {
+        return new CellColors(
+                toRgb(style.getFont().getXSSFColor()),
+                style.getFillPattern() == FillPatternType.SOLID_FOREGROUND
+                        ? toRgb(style.getFillForegroundXSSFColor())
+                        : null);
+    }
+
+    /** The solid fill of a conditional format is its background color. */
+    static CellColors fromDifferentialFormat(CTDxf format, StylesTable styles) {
+        XSSFColor font = format.isSetFont() && format.getFont().sizeOfColorArray() > 0
+                ? XSSFColor.from(format.getFont().getColorArray(0), styles.getIndexedColors())
+                : null;
+        XSSFColor fill = format.isSetFill() && format.getFill().isSetPatternFill()
+                ? XSSFColor.from(format.getFill().getPatternFill().getBgColor(), styles.getIndexedColors())
+                : null;
+        if (styles.getTheme() != null) {
+            styles.getTheme().inheritFromThemeAsRequired(font);
+            styles.getTheme().inheritFromThemeAsRequired(fill);
+        }
+        return new CellColors(toRgb(font), toRgb(fill));
+    }
+
+    private static @Nullable Integer toRgb(@Nullable XSSFColor color) {
+        byte[] channels = color == null ? null : color.getRGBWithTint();
+        return channels == null ? null : (channels[0] & 0xFF) << 16 | (channels[1] & 0xFF) << 8 | (channels[2] & 0xFF);
+    }
+
+    CellColors applyOverrides(CellColors overrides) {
+        return new CellColors(
+                overrides.font == null ? font : overrides.font, overrides.fill == null ? fill : overrides.fill);
+    }
+
+    boolean hidesValue() {
+        int fontRgb = requireNonNullElse(font, BLACK);
+        int fillRgb = requireNonNullElse(fill, WHITE);
+        return IntStream.of(0, 8, 16)
+                .allMatch(shift -> Math.abs((fontRgb >> shift & 0xFF) - (fillRgb >> shift & 0xFF))
+                        <= MAX_HIDING_CHANNEL_DIFFERENCE);
+    }
+}
