@@ -35,7 +35,7 @@ record ConditionalFormat(List<CellRangeAddress> ranges, Appearance appearance, D
 
     private static final Pattern EXPRESSION = Pattern.compile("(?<cell>\\$?[A-Z]+\\d+)" + Comparison.REGEX);
 
-    /** The arguments are the attributes {@code sqref} and {@code operator}, and the text of each {@code formula}. */
+    /** The arguments are the attributes {@code sqref} and {@code operator}, and the text of each formula element. */
     static ConditionalFormat parse(
             String references, Appearance appearance, String operatorName, List<String> formulas) {
         List<CellRangeAddress> ranges = Stream.of(references.strip().split(" +"))
