@@ -7,4 +7,4 @@ so it could not derive the seed, and entered the next generation with an empty l
 
 **Fix.** A replica ignores a later generation while it loads a snapshot. Its next probe repeats the announcement. The simulated log now loads a stored seed at its next tick, even without a leader.
 
-**Test.** That seed in `RandomFaultRunTest`. The race was not reproduced on Ratis, which also loads a snapshot asynchronously.
+**Test.** That seed in `RandomFaultRunTest`. On Ratis, `RatisLogIT.replicaThatIsLoadingASnapshotStaysInItsGenerationUntilItHasReadTheSeal` blocks the load during a seal that removes the leader (N72).

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The logs of a replica's generations. The first is in the root directory, and each later one in {@code generation-NUMBER}, which
- * appears atomically with its topology and its seed. Only the latest is opened.
+ * appears atomically with its topology and its seed. Only the latest is opened, and it replaces those that seals have ended.
  */
 final class GenerationDirectories {
     private static final String PREFIX = "generation-";
@@ -27,7 +27,7 @@ final class GenerationDirectories {
     private final Path root;
     private final DirectorySync syncDirectory;
 
-    /** A directory that this process has created, and whose sync has failed. No other generation's directory is ever deleted. */
+    /** A directory that this process has created, and whose sync has failed. */
     private @Nullable Path unsyncedPath;
 
     /** @param topology names the generation and its replicas; null for the first generation */
@@ -48,12 +48,8 @@ final class GenerationDirectories {
 
     LogDirectory findLatestDirectory() throws IOException {
         DurableFiles.createDirectories(root);
-        Optional<Path> latest;
-        try (Stream<Path> paths = Files.list(root)) {
-            latest = paths.filter(path -> path.getFileName().toString().matches(PREFIX + "[0-9]{1,18}"))
-                    .max(Comparator.comparingLong(
-                            path -> Long.parseLong(path.getFileName().toString().substring(PREFIX.length()))));
-        }
+        Optional<Path> latest =
+                listDirectories().stream().max(Comparator.comparingLong(GenerationDirectories::parseNumber));
         if (latest.isEmpty()) {
             return new LogDirectory(root, null);
         }
@@ -89,5 +85,34 @@ final class GenerationDirectories {
 
     LogDirectory getDirectory(ClusterState topology) {
         return new LogDirectory(root.resolve(PREFIX + topology.getGeneration().getNumber()), new Topology(topology));
+    }
+
+    /**
+     * Deletes the logs from which only seals lead to {@code topology}'s generation, whose log has their whole history. A log from
+     * before a recovery stays, because it may have the only copy of a lost change.
+     */
+    void deleteSealedLogs(ClusterState topology) throws IOException {
+        long firstNumber = topology.getLineage().getGenerationNumber();
+        long endNumber = topology.getGeneration().getNumber();
+        FileUtils.deleteFully(root.resolve(RatisDirectory.DISCARDED_NAME));
+        for (Path path : listDirectories()) {
+            if (firstNumber <= parseNumber(path) && parseNumber(path) < endNumber) {
+                RatisDirectory.discardDirectory(path);
+            }
+        }
+        if (firstNumber == 0 && endNumber > 0) {
+            new RatisDirectory(root).discardLog();
+        }
+    }
+
+    private List<Path> listDirectories() throws IOException {
+        try (Stream<Path> paths = Files.list(root)) {
+            return paths.filter(path -> path.getFileName().toString().matches(PREFIX + "[0-9]{1,18}"))
+                    .toList();
+        }
+    }
+
+    private static long parseNumber(Path path) {
+        return Long.parseLong(path.getFileName().toString().substring(PREFIX.length()));
     }
 }

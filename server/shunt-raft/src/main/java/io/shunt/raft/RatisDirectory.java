@@ -21,6 +21,7 @@ import org.apache.ratis.util.FileUtils;
 /** The files of the Raft group, with the syncs that Ratis omits: it syncs no directory and no received snapshot. */
 final class RatisDirectory {
     static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    static final String DISCARDED_NAME = "discarded-log";
 
     private final Path root;
     private final Path groupDirectory;
@@ -74,11 +75,18 @@ final class RatisDirectory {
 
     /** Deletes the log atomically. No server may have it open. */
     void discardLog() throws IOException {
-        Path discarded = root.resolve("discarded-log");
+        discardDirectory(groupDirectory);
+    }
+
+    /** Deletes {@code directory} atomically if it exists, and what an interrupted call has left beside it. */
+    static void discardDirectory(Path directory) throws IOException {
+        Path discarded = directory.resolveSibling(DISCARDED_NAME);
         FileUtils.deleteFully(discarded);
-        Files.move(groupDirectory, discarded, ATOMIC_MOVE);
-        DurableFiles.sync(root);
-        FileUtils.deleteFully(discarded);
+        if (Files.exists(directory)) {
+            Files.move(directory, discarded, ATOMIC_MOVE);
+            DurableFiles.sync(directory.resolveSibling("."));
+            FileUtils.deleteFully(discarded);
+        }
     }
 
     /** Rolls back failed metadata writes. */

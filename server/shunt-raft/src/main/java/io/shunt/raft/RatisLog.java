@@ -65,6 +65,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** Null in the first generation. */
     private @Nullable CatalogGeneration generation;
 
+    /** The first topology of the open generation, until the logs that it replaces are deleted. */
+    private @Nullable Topology supersedingTopology;
+
     private RatisSession.@Nullable Environment environment;
     private volatile @Nullable RatisSession session;
     private volatile boolean isClosed;
@@ -331,6 +334,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     private void openGeneration(LogDirectory log, List<String> replicaIds, long catalogIndex) {
         generation = log.topology() == null ? null : log.topology().getState().getGeneration();
+        supersedingTopology = log.topology();
         Topology members = getMembers(log);
         var channel = new RaftChannel(
                 context,
@@ -397,8 +401,25 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private void onSessionStatusChanged() {
         if (requireNonNull(session).getUnreadyReason() == null) {
             failure = null;
+            deleteSealedLogs();
         }
         onStatusChanged.run();
+    }
+
+    /** This replica has caught up, so it and most others have the seed. */
+    private void deleteSealedLogs() {
+        Topology superseding = supersedingTopology;
+        supersedingTopology = null;
+        if (superseding == null) {
+            return;
+        }
+        fileExecutor.execute(() -> {
+            try {
+                generationDirectories.deleteSealedLogs(superseding.getState());
+            } catch (IOException e) {
+                LOG.warn("cannot delete the logs of earlier generations in {}", directory, e);
+            }
+        });
     }
 
     private void replaceSession(String cause) {

@@ -29,6 +29,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -36,6 +37,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -276,8 +278,25 @@ final class RatisServer implements AutoCloseable {
     }
 
     void takeSnapshot() throws IOException {
-        server.snapshotManagement(SnapshotManagementRequest.newCreate(
-                clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS));
+        repeatAfterEarlyTimeout(
+                () -> server.snapshotManagement(SnapshotManagementRequest.newCreate(
+                        clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), SNAPSHOT_TIMEOUT_MILLIS)),
+                Duration.ofMillis(SNAPSHOT_TIMEOUT_MILLIS));
+    }
+
+    /** Ratis 3.3.1 never cancels the timer of a request for a snapshot, which then fails whichever request is pending. */
+    static void repeatAfterEarlyTimeout(CheckedRunnable<IOException> request, Duration timeout) throws IOException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                request.run();
+                return;
+            } catch (TimeoutIOException e) {
+                if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     @Override

@@ -70,6 +70,26 @@ class GenerationDirectoriesTest {
         assertThat(termFile).content().contains("term=4", "catalog-1");
     }
 
+    @Test
+    void deletesOnlyTheLogsSinceTheLastRecovery() throws IOException {
+        var directories = new GenerationDirectories(root);
+        new RatisDirectory(root).writeSeed(SEED);
+        ClusterState.Builder topology = TOPOLOGY.toBuilder();
+        topology.getLineageBuilder().setGenerationNumber(3);
+        for (long number : List.of(1L, 3L, 4L, 5L)) {
+            directories.createDirectory(
+                    topology.setGeneration(Generations.createGeneration(number, 7))
+                            .build(),
+                    SEED);
+        }
+
+        directories.deleteSealedLogs(topology.build());
+
+        assertThat(root.toFile().list())
+                .containsExactlyInAnyOrder(
+                        RatisDirectory.GROUP_ID.getUuid().toString(), "generation-1", "generation-5");
+    }
+
     private static Path getGroupDirectory(Path path) {
         return path.resolve(RatisDirectory.GROUP_ID.getUuid().toString());
     }

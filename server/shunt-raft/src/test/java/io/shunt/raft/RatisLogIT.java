@@ -20,8 +20,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -822,9 +824,53 @@ class RatisLogIT {
         }
 
         catalog.waitUntilReady(0, 1, 2);
+        catalog.waitUntil(
+                () -> IntStream.range(0, 3).allMatch(index -> listLogs(index).equals(List.of("generation-4"))));
         catalog.stop(0, 1, 2);
         catalog.start(removed);
         assertRules(5, 5);
+    }
+
+    private List<String> listLogs(int index) {
+        return Stream.of(catalog.getDirectory(index).toFile().listFiles(File::isDirectory))
+                .map(File::getName)
+                .toList();
+    }
+
+    @Test
+    void replicaThatIsLoadingASnapshotStaysInItsGenerationUntilItHasReadTheSeal() throws IOException {
+        startCatalog(3);
+        int leader = catalog.findLeader();
+        int erased = (leader + 1) % 3;
+        catalog.addRules("import", 30_000);
+        for (int index = 0; index < 20; index++) {
+            catalog.addRules("change" + index, 1);
+        }
+        catalog.stop(erased);
+        catalog.eraseDisk(erased);
+        var load = new CompletableFuture<Boolean>();
+        try {
+            catalog.startWithBlockedSnapshotLoad(erased, load);
+            catalog.waitUntil(() -> load.getNumberOfDependents() > 0);
+            assertThat(catalog.getLog(erased).isLoadingSnapshot()).isTrue();
+
+            catalog.waitUntil(() -> {
+                var _ = catalog.call(
+                        CatalogRequest.newBuilder()
+                                .setRemoveMember(TestCatalog.getId(leader))
+                                .build(),
+                        Duration.ofSeconds(1));
+                return listLogs((leader + 2) % 3).contains("generation-1");
+            });
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+
+            assertThat(catalog.getNode(erased).getUnreadyReason()).doesNotContain("next catalog generation");
+        } finally {
+            load.complete(true);
+        }
+        catalog.stop(leader);
+        assertThat(catalog.addRules("last", 1)).isEqualTo(23);
+        assertThat(catalog.getLog(erased).isLoadingSnapshot()).isFalse();
     }
 
     private void recoverCatalog(int index, boolean isForced) {

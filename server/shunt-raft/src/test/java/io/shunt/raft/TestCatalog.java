@@ -11,6 +11,7 @@ import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
 import io.shunt.catalog.CatalogClient;
 import io.shunt.catalog.CatalogReplica;
+import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.TopologySubscription;
 import io.shunt.catalog.witness.CatalogWitness;
 import io.shunt.catalog.witness.WitnessFile;
@@ -30,6 +31,8 @@ import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -47,6 +50,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -221,11 +225,44 @@ final class TestCatalog implements AutoCloseable {
                         .setAddress(reserveAddress(portReservations)));
     }
 
+    /** Starts a replica that loads no snapshot until {@code load} is complete. */
+    void startWithBlockedSnapshotLoad(int index, CompletableFuture<Boolean> load) {
+        UnaryOperator<ReplicatedLog.StateMachine> blockLoad = catalog ->
+                interceptCalls(ReplicatedLog.StateMachine.class, catalog, "restoreSnapshot", _ -> load.join());
+        startReplica(
+                index,
+                clusterFile.build(),
+                log -> interceptCalls(
+                        ReplicatedLog.class,
+                        log,
+                        "attach",
+                        arguments -> arguments[0] = blockLoad.apply((ReplicatedLog.StateMachine) arguments[0])));
+    }
+
+    private static <T> T interceptCalls(Class<T> type, T target, String methodName, Consumer<Object[]> beforeCall) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (method.getName().equals(methodName)) {
+                        beforeCall.accept(arguments);
+                    }
+                    try {
+                        return method.invoke(target, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+
     private void startReplica(int index, ClusterState file) {
+        startReplica(index, file, UnaryOperator.identity());
+    }
+
+    private void startReplica(int index, ClusterState file, UnaryOperator<ReplicatedLog> wrapLog) {
         TestNode node = new TestNode(getId(index));
         RatisLog log =
                 new RatisLog(node.context, getDirectory(index), root.resolve("admin.token"), SNAPSHOT_INTERVAL_BYTES);
-        var catalog = new CatalogReplica(node.context, log, node.background, node.background, node::setTopology);
+        var catalog = new CatalogReplica(
+                node.context, wrapLog.apply(log), node.background, node.background, node::setTopology);
         replicaByIndex.put(index, new Replica(node, log, catalog));
         node.start(new Topology(file), catalog);
     }
