@@ -59,6 +59,29 @@ class StagedChangeTest {
     }
 
     @Test
+    void changeWaitsPastItsTimeoutForWorkersThatAreStillIndexingAndDelaysNoBan() {
+        cluster.stagingNanos = Duration.ofSeconds(25).toNanos();
+        CompletableFuture<CatalogResponse> large = startLargeChange();
+        cluster.scheduler.runFor(Duration.ofSeconds(19));
+
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(1);
+        assertThat(cluster.measure(() -> cluster.upsert("ban"))).isLessThan(Duration.ofMillis(20));
+
+        assertThat(cluster.await(large).getVersion()).isEqualTo(3);
+        assertWorkersMatch("ban word7", "ban", "rule7");
+    }
+
+    @Test
+    void changeIsActivatedAlthoughNoWorkerEverFinishesItsIndex() {
+        cluster.stagingNanos = Duration.ofHours(1).toNanos();
+        var _ = startLargeChange();
+
+        cluster.scheduler.runFor(Duration.ofMinutes(5));
+
+        assertThat(cluster.pin("coordinator-0").ruleVersion()).isEqualTo(2);
+    }
+
+    @Test
     void changeIsStagedAgainIfAnotherHasTouchedItsRules() {
         CompletableFuture<CatalogResponse> large = startLargeChange();
 

@@ -57,6 +57,9 @@ public final class Activator {
     /** A wait ends after this long, and longer for a large change, even if that costs misses. */
     private static final long BASE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+    /** While the holders cannot carry the load and others are still indexing, an activation would only make queries time out. */
+    private static final long MAX_INDEXING_EXTENSION_NANOS = SECONDS.toNanos(120);
+
     private static final long TIMEOUT_PER_RULE_NANOS = MICROSECONDS.toNanos(100);
 
     /** Applies instead if it gives more, as for a few rules with long lists. */
@@ -106,10 +109,11 @@ public final class Activator {
 
         /** Rebases and rescreens follow a change, so holders that can carry the load still wait briefly for others. */
         boolean canEnd(long now) {
-            if (now >= deadlineNanos) {
+            JoinWorkers.Capacity capacity = workers.measureCapacity(isHolder);
+            boolean awaitsIndexes = capacity.isAnyIndexing() && capacity.holderCores() <= capacity.reportedBusyCores();
+            if (now >= deadlineNanos + (awaitsIndexes ? MAX_INDEXING_EXTENSION_NANOS : 0)) {
                 return true;
             }
-            JoinWorkers.Capacity capacity = workers.measureCapacity(isHolder);
             if (capacity.isMajoritySilent() && workers.getTickCount() < startTick + MAJORITY_SILENT_TICK_COUNT) {
                 return false;
             }

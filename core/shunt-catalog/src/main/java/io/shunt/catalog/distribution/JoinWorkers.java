@@ -74,6 +74,7 @@ final class JoinWorkers {
      *
      * @param reportedBusyCores their last reported load
      * @param busyCores the same, but a worker that has not answered its last poll counts as saturated
+     * @param isAnyIndexing whether one that is no holder is building an index
      * @param isMajoritySilent whether fewer than half answer
      */
     record Capacity(
@@ -82,6 +83,7 @@ final class JoinWorkers {
             double reportedBusyCores,
             double busyCores,
             boolean areAllHolders,
+            boolean isAnyIndexing,
             boolean isMajoritySilent) {}
 
     JoinWorkers(ReplicaContext replica) {
@@ -249,6 +251,7 @@ final class JoinWorkers {
                 reportedBusyCores,
                 busyCores,
                 responsive.stream().allMatch(isHolder),
+                responsive.stream().anyMatch(worker -> !isHolder.test(worker) && worker.report.getIsIndexing()),
                 isMajoritySilent);
     }
 

@@ -73,6 +73,9 @@ public final class RuleSubscription implements Component, RuleVersions {
     /** The version that is being downloaded or built, or 0. */
     private long installingVersion;
 
+    /** Whether the download of that version has ended. */
+    private boolean isBuilding;
+
     /** After a failure, the worker fetches the delta, and from a replica, in case the compiled form or an ancestor's copy is damaged. */
     private boolean hasInstallFailed;
 
@@ -210,6 +213,7 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     private void installStagedIndex(Peer source, StagedIndex staged) {
         installingVersion = getNewestVersion() + 1;
+        isBuilding = true;
         WorkerLoad load = staged.getLoadBeforeBuild();
         background.submit(
                 staged.createCompletion(indexCache, () -> background.pace(load.getUtilization())),
@@ -273,18 +277,21 @@ public final class RuleSubscription implements Component, RuleVersions {
 
         WorkerLoad load = loadSource.get();
         Runnable checkpoint = () -> background.pace(load.getUtilization());
-        Consumer<ByteString> build = delta -> background.submit(
-                () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, checkpoint),
-                entry -> {
-                    staging.getStagedIndex().addLaterVersion(new ReceivedVersion(transfer, delta, base));
-                    install(source, entry, load);
-                },
-                exception -> {
-                    LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
-                    hasInstallFailed = true;
-                    relay.evictBlob(transfer.getDelta().getId());
-                    retry(source, MAX_FETCH_TIMEOUT_NANOS);
-                });
+        Consumer<ByteString> build = delta -> {
+            isBuilding = true;
+            background.submit(
+                    () -> new ReceivedVersion(transfer, delta, base).buildEntry(indexCache, checkpoint),
+                    entry -> {
+                        staging.getStagedIndex().addLaterVersion(new ReceivedVersion(transfer, delta, base));
+                        install(source, entry, load);
+                    },
+                    exception -> {
+                        LOG.warn("cannot install rule version={} from {}", version, source.getId(), exception);
+                        hasInstallFailed = true;
+                        relay.evictBlob(transfer.getDelta().getId());
+                        retry(source, MAX_FETCH_TIMEOUT_NANOS);
+                    });
+        };
         Runnable onFailure = () -> retry(source, MIN_FETCH_TIMEOUT_NANOS);
         if (hasInstallFailed) {
             blobs.download(source, transfer.getDelta(), build, onFailure);
@@ -296,6 +303,7 @@ public final class RuleSubscription implements Component, RuleVersions {
     /** The build itself has lowered the measured speed, so the leader gets {@code loadBeforeBuild}. */
     private void install(Peer source, HeldVersions.Entry entry, WorkerLoad loadBeforeBuild) {
         installingVersion = 0;
+        isBuilding = false;
         hasInstallFailed = false;
         held.add(entry, activeVersion, context.loop().nanoTime());
         offerByVersion.headMap(getNewestVersion(), true).clear();
@@ -308,6 +316,7 @@ public final class RuleSubscription implements Component, RuleVersions {
 
     private void retry(Peer failedSource, long delayNanos) {
         installingVersion = 0;
+        isBuilding = false;
         scheduleNextFetch(failedSource.getId(), delayNanos);
     }
 
@@ -329,6 +338,9 @@ public final class RuleSubscription implements Component, RuleVersions {
                             .setReadiness(Readiness.newBuilder()
                                     .setNewestVersion(getNewestVersion())
                                     .setStagedId(hasStaged ? staged.getOffer().getId() : 0)
+                                    .setIsIndexing(!isLagging
+                                            && ((isBuilding && !hasInstallFailed)
+                                                    || staged.getState() == StagedIndex.State.BUILDING))
                                     .setCapacityCores(isLagging ? 0 : capacityCores)
                                     .setBusyCores(capacityCores * load.getUtilization())));
         }
