@@ -133,6 +133,7 @@ final class RequestForwarder {
         private boolean isRedirected;
         private boolean isOverloaded;
         private boolean hasResponse;
+        private boolean hadRevokedToken;
         private String silentLeaderId = "";
         private long leaderSilentSinceNanos;
         private long answeredNanos;
@@ -142,6 +143,9 @@ final class RequestForwarder {
 
         /** The pin round or the poll timer that the call waits for. */
         private Cancellable step = () -> {};
+
+        /** Tells whether a revocation has applied, in case its confirmation does not arrive. */
+        private Cancellable revocationPin = () -> {};
 
         Call(
                 CatalogRequest request,
@@ -177,6 +181,7 @@ final class RequestForwarder {
                 forwarded.setAuthor(grant.getName()).setTokenHash(grant.getTokenHash());
             }
             startGenerationNumber = getGenerationNumber(pin);
+            hadRevokedToken = hasRevokedToken(pin);
             isSent = true;
             recordProgress();
             poll();
@@ -231,6 +236,10 @@ final class RequestForwarder {
                 isOverloaded = false;
                 recordProgress();
                 schedulePoll(POLL_INTERVAL_NANOS);
+                if (hasRevokedToken(pinner.getStablePin())) {
+                    revocationPin.cancel();
+                    revocationPin = pinner.startRound(_ -> {});
+                }
             }
         }
 
@@ -325,8 +334,20 @@ final class RequestForwarder {
             return replicaIds.get((replicaIds.indexOf(replicaId) + offset) % replicaIds.size());
         }
 
+        /** Returns whether the request is a revocation whose token is valid under {@code pin}. */
+        private boolean hasRevokedToken(Pin pin) {
+            return request.hasRevokeToken()
+                    && pin.topology().getState().getTokensList().stream()
+                            .anyMatch(grant -> grant.getName().equals(request.getRevokeToken()));
+        }
+
         private void fail() {
-            if (isSent && CatalogCodec.isWrite(request)) {
+            if (hadRevokedToken && !hasRevokedToken(pinner.getStablePin())) {
+                finish(
+                        createFailure(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "cause=catalog: the token is revoked, but the catalog did not confirm that in time, so a recovery from old disks could undo it; check that most nodes outside the catalog run"));
+            } else if (isSent && CatalogCodec.isWrite(request)) {
                 finish(createFailure(
                         ErrorCode.OUTCOME_UNKNOWN,
                         "cause=catalog: the catalog did not confirm the change in time, and it may still take effect"));
@@ -347,6 +368,7 @@ final class RequestForwarder {
             if (callById.remove(id) != null) {
 
                 timeout.cancel();
+                revocationPin.cancel();
                 step.cancel();
                 blobs.withdraw(id);
                 onResponse.accept(response);

@@ -4,6 +4,7 @@ import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -59,6 +60,19 @@ class UnrecordedChangeTest {
 
         assertThat(cluster.await(response).hasFailure()).isFalse();
         assertThat(readRecord("intake-0").getTopology().getTokensList()).containsExactly(TestCluster.ADMIN);
+    }
+
+    @Test
+    void unrecordedRevocationReportsThatItIsInEffect() {
+        startCluster(3);
+        cluster.callSuccessfully(CREATE_TOKEN);
+        crashNodes(INTAKE_IDS);
+
+        CatalogResponse response =
+                cluster.call(CatalogRequest.newBuilder().setRevokeToken("belt").build());
+
+        assertThat(response.getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN.name());
+        assertThat(response.getFailure().getMessage()).contains("the token is revoked");
     }
 
     @Test
