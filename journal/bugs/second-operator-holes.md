@@ -7,7 +7,7 @@
 **Fix.** An activation needs a second operator. A request records its token's lifetime, and a longer one is a new request. Comparing expiry times was rejected, because two operators who both ask for 30 days send different times.
 A recovery or restore keeps the setting, and the one remaining operator may create only the second operator's token alone.
 
-The digest stays open, and no fix was attempted. It names scorers in every task, score and decision record, and workers repack a version when they pass it on. A fix needs a full hash of the content in the topology, which each worker checks before loading. No test shows it, because that takes a real collision.
+The digest has [its own fix](scorer-digest-collision.md).
 
 **Tests.** Three tests in `TokenPolicyTest`, from `secondOperatorCannotExtendTheLifetimeOfARequestedToken` on, and `ProposalRecoveryTest.restoreIntoANewClusterKeepsRequireSecondOperator`.
 

@@ -3,9 +3,11 @@ package io.shunt.catalog;
 import static io.shunt.catalog.TopologyChanges.check;
 import static io.shunt.protocol.KeptScorerVersions.formatDigest;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ActivateScorers;
@@ -17,8 +19,13 @@ import java.util.List;
 import java.util.Set;
 
 /** Applies an operator's change of the scorers to the next topology. A refusal is a {@link ShuntException}. */
-final class ScorerChanges {
+public final class ScorerChanges {
     private static final int MAX_SCORER_COUNT = 1_000;
+
+    private static final int CONTENT_HASH_BYTES = 32;
+
+    /** Workers and caches hold the scores of a removed version for far fewer publications. */
+    private static final int MAX_CONTENT_COUNT = 100;
 
     private ScorerChanges() {}
 
@@ -69,6 +76,68 @@ final class ScorerChanges {
         }
         versions.add(version.toBuilder().setIsPublished(true).build());
         topology.clearScorerVersions().addAllScorerVersions(versions);
+        if (FeatureGate.V0_6.isOpen(previous) && !request.getContentSha256().isEmpty()) {
+            recordContent(topology, request.getDigest(), request.getContentSha256());
+        }
+    }
+
+    private static void recordContent(ClusterState.Builder topology, long digest, ByteString sha256) {
+        ClusterState state = topology.build();
+        check(
+                sha256.size() == CONTENT_HASH_BYTES,
+                "content_sha256 has %d bytes, expected %d",
+                sha256.size(),
+                CONTENT_HASH_BYTES);
+        check(
+                KeptScorerVersions.findContentHash(state, digest).orElse(sha256).equals(sha256),
+                "scorer_digest=%s was published with other content; change any file of the package to obtain another digest",
+                formatDigest(digest));
+        if (KeptScorerVersions.findContentHash(state, digest).isPresent()) {
+            return;
+        }
+        if (state.getScorerContentsCount() >= MAX_CONTENT_COUNT) {
+            state.getScorerContentsList().stream()
+                    .filter(content -> KeptScorerVersions.findVersion(state, content.getDigest())
+                            .isEmpty())
+                    .findFirst()
+                    .ifPresent(oldest -> topology.removeScorerContents(
+                            state.getScorerContentsList().indexOf(oldest)));
+        }
+        topology.addScorerContentsBuilder().setDigest(digest).setSha256(sha256);
+    }
+
+    /**
+     * Activates the scorers of {@code backup} if the cluster file, which supplied those of {@code topology}, is out of date: the
+     * backup's were published, or have replaced the file's. Until the workers have them, scoring fails.
+     */
+    public static void restoreScorers(ClusterState.Builder topology, ClusterState backup) {
+        ClusterState current = topology.build();
+        topology.setScorerChangeVersion(Math.max(current.getScorerChangeVersion(), backup.getScorerChangeVersion()));
+        ScorerVersion restored = KeptScorerVersions.listVersions(backup).getFirst();
+        boolean isOutOfDate = restored.getIsPublished()
+                || KeptScorerVersions.findVersion(backup, current.getScorerDigest())
+                        .isPresent();
+        boolean hasOwnActivation = current.getScorerVersionsList().stream().anyMatch(ScorerVersion::getHasBeenActive);
+        if (!isOutOfDate
+                || hasOwnActivation
+                || !differOnlyAtEnd(restored.getNamesList(), current.getScorerNamesList())) {
+            return;
+        }
+        activateVersion(
+                topology,
+                ActivateScorers.newBuilder()
+                        .setDigest(restored.getDigest())
+                        .addAllNames(restored.getNamesList())
+                        .addAllOnDemandNames(restored.getOnDemandNamesList())
+                        .build());
+        if (restored.getIsPublished()) {
+            publishVersion(
+                    topology,
+                    restored.toBuilder()
+                            .setContentSha256(KeptScorerVersions.findContentHash(backup, restored.getDigest())
+                                    .orElse(ByteString.EMPTY))
+                            .build());
+        }
     }
 
     static void removeVersion(ClusterState.Builder topology, long digest) {
@@ -96,8 +165,7 @@ final class ScorerChanges {
         names.forEach(name -> TopologyChanges.checkName("scorer", name, Topology.NAME_PATTERN));
         check(Set.copyOf(names).size() == names.size(), "scorers=%s repeats a name", names);
         check(
-                Collections.indexOfSubList(names, activeNames) == 0
-                        || Collections.indexOfSubList(activeNames, names) == 0,
+                differOnlyAtEnd(names, activeNames),
                 "scorers=%s may differ from the active %s only by names that are added or removed at the end",
                 names,
                 activeNames);
@@ -106,5 +174,9 @@ final class ScorerChanges {
                 "on_demand_names=%s, expected some of scorers=%s",
                 onDemandNames,
                 names);
+    }
+
+    private static boolean differOnlyAtEnd(List<String> names, List<String> otherNames) {
+        return Collections.indexOfSubList(names, otherNames) == 0 || Collections.indexOfSubList(otherNames, names) == 0;
     }
 }

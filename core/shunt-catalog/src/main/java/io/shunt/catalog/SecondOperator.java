@@ -8,10 +8,12 @@ import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.OperatorRequest;
+import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,9 +51,11 @@ final class SecondOperator {
                 .map(setting -> "set " + setting.getKey() + "=false");
         // A scorer is code that can read a worker's secrets.
         Stream<String> scorers = KeptScorerVersions.listVersions(next).stream()
-                .filter(version -> KeptScorerVersions.findVersion(current, version.getDigest())
-                        .isEmpty())
-                .map(version -> "load scorer_digest=" + KeptScorerVersions.formatDigest(version.getDigest()));
+                .map(ScorerVersion::getDigest)
+                .filter(digest ->
+                        KeptScorerVersions.findVersion(current, digest).isEmpty()
+                                || !describeScorers(current, digest).equals(describeScorers(next, digest)))
+                .map(digest -> "load " + describeScorers(next, digest));
         // Other scores change verdicts as a change of the rules does. A version that is not kept is described above.
         Stream<String> activation = next.getScorerDigest() == current.getScorerDigest()
                         || KeptScorerVersions.findVersion(current, next.getScorerDigest())
@@ -62,6 +66,13 @@ final class SecondOperator {
                 .flatMap(part -> part)
                 .collect(Collectors.joining("; "));
         return description.isEmpty() ? null : description;
+    }
+
+    private static String describeScorers(ClusterState topology, long digest) {
+        return "scorer_digest=" + KeptScorerVersions.formatDigest(digest)
+                + KeptScorerVersions.findContentHash(topology, digest)
+                        .map(hash -> ", content_sha256=" + HexFormat.of().formatHex(hash.toByteArray()))
+                        .orElse("");
     }
 
     /** Returns {@code next} without the request that {@code operator} repeats, or null if no other operator has made it,

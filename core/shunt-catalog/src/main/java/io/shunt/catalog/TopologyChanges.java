@@ -4,6 +4,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.ProtocolVersions;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
 public final class TopologyChanges {
     public static final String SCORERS_SUBJECT = "the scorers";
 
-    private static final int MAX_MEMBER_COUNT = 4_096;
+    public static final int MAX_MEMBER_COUNT = 4_096;
     private static final int MAX_TOKEN_COUNT = 1_000;
     private static final int MAX_MEMBER_BYTES = 1_024;
     private static final int TOKEN_HASH_BYTES = 32;
@@ -51,10 +52,7 @@ public final class TopologyChanges {
         TopologyChanges changes = new TopologyChanges(current);
         switch (request.getKindCase()) {
             case ADD_MEMBER -> changes.addMember(request.getAddMember());
-            case SET_DRAINING ->
-                listNodeIds(request.getSetDraining())
-                        .forEach(id ->
-                                changes.setDraining(id, request.getSetDraining().getDraining()));
+            case SET_DRAINING -> changes.setDraining(request.getSetDraining());
             case REMOVE_MEMBER -> changes.removeMember(request.getRemoveMember());
             case REPLACE_MEMBER -> changes.replaceMember(request.getReplaceMember());
             case RECONFIGURE_GROUP -> GroupChanges.startChange(changes.topology, request.getReconfigureGroup());
@@ -196,6 +194,20 @@ public final class TopologyChanges {
         ReplicaGroup group = topology.getGroupsList().getLast();
         return GroupRedundancy.hasDefaultSize(topology, group)
                 || topology.getShrunkGroupIdsList().contains(group.getId());
+    }
+
+    private void setDraining(SetDraining request) {
+        List<String> nodeIds = listNodeIds(request).distinct().toList();
+        List<String> restartDrainedIds = topology.getMembersList().stream()
+                .filter(Member::getDraining)
+                .map(Member::getId)
+                .filter(id -> topology.getRestartDrainedNodeIdsList().contains(id) && !nodeIds.contains(id))
+                .toList();
+        topology.clearRestartDrainedNodeIds().addAllRestartDrainedNodeIds(restartDrainedIds);
+        if (request.getDraining() && request.getIsForRestart() && FeatureGate.V0_6.isOpen(topology.build())) {
+            topology.addAllRestartDrainedNodeIds(nodeIds);
+        }
+        nodeIds.forEach(id -> setDraining(id, request.getDraining()));
     }
 
     private void setDraining(String nodeId, boolean isDraining) {

@@ -21,8 +21,10 @@ import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.VirtualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +80,7 @@ class BackupTest {
         assertThat(pin.topology().findGrant(GRANT.getTokenHash())).isNull();
         assertThat(cluster.callSuccessfully(KEYED_CHANGE).getVersion()).isEqualTo(1);
         cluster.runUntil(() -> cluster.workerById.get("rule-0").findMatcher(3, pin.contentHash()) != null);
-        assertThat(cluster.upsert("next")).isEqualTo(1_004);
+        assertThat(cluster.upsert("next")).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
     }
 
     @Test
@@ -114,7 +116,7 @@ class BackupTest {
                 .build()
                 .toByteString()));
 
-        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(1_004);
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(versionCount == 1 ? 1 : 3_001);
     }
 
@@ -169,6 +171,48 @@ class BackupTest {
                 "lacks scorer=density, which the rule id='dense' of version=2 uses");
 
         assertThat(cluster.upsert("ban")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void activatesTheScorersThatReplacedThoseOfTheClusterFile(boolean isPublished) {
+        TestCluster original = new TestCluster(1, 0);
+        if (isPublished) {
+            activateScorers(original, 6);
+            original.callSuccessfully(CatalogRequest.newBuilder()
+                    .setPublishScorers(ScorerVersion.newBuilder().setDigest(7).addNames("risk"))
+                    .build());
+        }
+        activateScorers(original, 7);
+        original.upsert("ivory");
+
+        cluster.callSuccessfully(createRestore(readPage(original, 0).toByteString()));
+
+        assertThat(cluster.pin("coordinator-1").getScorerDigest()).isEqualTo(7);
+        activateScorers(cluster, 0);
+        assertThat(cluster.pin("coordinator-1").getScorerDigest()).isZero();
+    }
+
+    private static void activateScorers(TestCluster target, long digest) {
+        target.callSuccessfully(CatalogRequest.newBuilder()
+                .setActivateScorers(
+                        ActivateScorers.newBuilder().setDigest(digest).addNames("risk"))
+                .build());
+    }
+
+    @Test
+    void usesNoLostVersionNumberAlthoughTheFloorIsTooLow() {
+        TestCluster original = new TestCluster(1, 0);
+        original.upsert("ivory");
+        ByteString page = readPage(original, 0).toByteString();
+        TestCluster lost = new TestCluster(1, 0);
+        lost.callSuccessfully(createRestore(page));
+        long lostVersion = lost.upsert("coral");
+        cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+        cluster.callSuccessfully(createRestore(page));
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isGreaterThan(lostVersion);
     }
 
     @Test

@@ -286,7 +286,8 @@ class CatalogRecoveryTest {
         cluster.assertRefused(
                 createRestore(options.setNewToken(NEW_GRANT)).build(), ErrorCode.INVALID_ARGUMENT, "version_floor=0");
 
-        assertThat(call(createRestore(options.setVersionFloor(2))).getVersion()).isEqualTo(RECOVERED_VERSION);
+        assertThat(call(createRestore(options.setVersionFloor(2))).getVersion())
+                .isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
         assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
         assertThat(pinTopology().getGroupsList())
                 .isEqualTo(lostTopology.getGroupsList().subList(0, 2));
@@ -318,7 +319,7 @@ class CatalogRecoveryTest {
 
     @Test
     void backupAfterTheHighestFloorCanBeRestoredWithoutSurvivors() {
-        long floor = 1_000_000_000_000L;
+        long floor = 10_000_000_000_000L;
         for (int count = 0; count < 2; count++) {
             cluster.witnessStoreById.clear();
             loseCatalog(List.of());
@@ -328,7 +329,7 @@ class CatalogRecoveryTest {
             backup = readBackup();
         }
 
-        assertThat(listVersions()).containsExactly(1_000_000_001_001L, 1L);
+        assertThat(listVersions()).containsExactly(10_000_000_001_001L, 1L);
     }
 
     @Test
@@ -369,19 +370,18 @@ class CatalogRecoveryTest {
                 .findMildestVerdict(forms, toVersion, fromVersion, toVersion);
     }
 
-    /** The clone's versions are 1,003 and 1,004. */
+    /** With one floor above the clock, the clone and the original continue with the same numbers. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptsTheBackupOfACloneOnlyIfItsVersionsFollowThisCatalogs(boolean hasUsedTheirNumbers) {
         TestCluster clone = new TestCluster(1, 0, 99);
         RestoreOptions.Builder options = RestoreOptions.newBuilder().setNewToken(TestCluster.ADMIN);
-        clone.callSuccessfully(createRestore(options.setVersionFloor(2)).build());
+        clone.callSuccessfully(
+                createRestore(options.setVersionFloor(2_000_000_000_000L)).build());
         long cloneVersion = clone.upsert("clone");
         if (hasUsedTheirNumbers) {
-            assertThat(cluster.await(cluster.startRecovery("catalog-0", null)).hasFailure())
-                    .isFalse();
-            cluster.scheduler.runFor(Duration.ofSeconds(15));
-            assertThat(cluster.upsert("original")).isEqualTo(cloneVersion - 1);
+            loseCatalog(List.of());
+            assertThat(call(createRestore(options)).getVersion()).isEqualTo(cloneVersion - 1);
         }
         backup = clone.callSuccessfully(CatalogRequest.newBuilder()
                         .setGetBackupPage(GetBackupPage.getDefaultInstance())
@@ -393,7 +393,7 @@ class CatalogRecoveryTest {
                 createRestore(options.setVersionFloor(cloneVersion)).build());
 
         assertThat(response.getFailure().getMessage())
-                .matches(hasUsedTheirNumbers ? ".*has used version=1003 for other rules.*" : "");
+                .matches(hasUsedTheirNumbers ? ".*has used version=2000000001001 for other rules.*" : "");
     }
 
     @Test

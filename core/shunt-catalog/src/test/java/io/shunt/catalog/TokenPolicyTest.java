@@ -7,13 +7,16 @@ import static io.shunt.catalog.TestCluster.createUpsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.codec.CatalogCodec;
+import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.wire.ActivateScorers;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import java.time.Duration;
@@ -158,6 +161,31 @@ class TokenPolicyTest {
         assertWaits(createActivation(7), "activate scorer_digest");
         fixture.callSuccessfully(createActivation(7), SECOND);
         assertThat(readPolicy().getScorerDigest()).isEqualTo(7);
+    }
+
+    @Test
+    void otherContentUnderOneScorerDigestIsNoRepetition() {
+        fixture.callSuccessfully(createSetting("require_second_operator", "true"), SECOND);
+        assertWaits(createPublication(7, "first"), "content_sha256");
+
+        assertThat(fixture.call(createPublication(7, "second"), SECOND)
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("CONFIRMATION_REQUIRED");
+
+        fixture.callSuccessfully(createPublication(7, "first"), SECOND);
+        cluster.callSuccessfully(CatalogRequest.newBuilder().setRemoveScorers(7).build());
+        cluster.assertRefused(createPublication(7, "second"), ErrorCode.INVALID_ARGUMENT, "other content");
+        assertWaits(createPublication(readPolicy().getScorerDigest(), "first"), "content_sha256");
+    }
+
+    private static CatalogRequest createPublication(long digest, String content) {
+        return CatalogRequest.newBuilder()
+                .setPublishScorers(ScorerVersion.newBuilder()
+                        .setDigest(digest)
+                        .addNames("risk")
+                        .setContentSha256(Sha256.hash(ByteString.copyFromUtf8(content))))
+                .build();
     }
 
     @Test

@@ -1,7 +1,9 @@
 package io.shunt.protocol;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ScorerContent;
 import io.shunt.protocol.wire.ScorerVersion;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,6 +47,14 @@ public final class KeptScorerVersions {
                                         listVersions(state).stream()
                                                 .map(version -> formatDigest(version.getDigest()))
                                                 .toList())));
+    }
+
+    /** Returns the hash of the only content that {@code digest} may have, if that version was published at cluster version 7 or later. */
+    public static Optional<ByteString> findContentHash(ClusterState state, long digest) {
+        return state.getScorerContentsList().stream()
+                .filter(content -> content.getDigest() == digest)
+                .map(ScorerContent::getSha256)
+                .findFirst();
     }
 
     public static String formatDigest(long digest) {

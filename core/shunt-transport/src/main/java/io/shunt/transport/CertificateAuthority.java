@@ -88,13 +88,15 @@ public final class CertificateAuthority {
 
     /**
      * Renews {@code ca.pem} if it expires before a certificate that is issued now. The key stays, so the previous and
-     * the new {@code ca.pem} verify the same certificates, and machines can get the file in any order.
+     * the new {@code ca.pem} verify the same certificates, and machines can get the file in any order. Returns whether it was due.
      */
-    public void renewOwnCertificateIfDue() throws IOException {
+    public boolean renewOwnCertificateIfDue() throws IOException {
         if (!readPem(directory.resolve(TlsFiles.CA_CERTIFICATE_NAME), X509CertificateHolder.class)
                 .isValidOn(Date.from(Instant.now().plus(NODE_VALIDITY)))) {
             writeOwnCertificate(CA_VALIDITY);
+            return true;
         }
+        return false;
     }
 
     void writeOwnCertificate(Duration validity) throws IOException {

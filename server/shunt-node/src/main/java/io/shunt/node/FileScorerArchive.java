@@ -2,10 +2,14 @@ package io.shunt.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ShuntException;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.DirectoryTrees;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.FeatureGate;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.file.DurableFiles;
+import io.shunt.protocol.wire.ClusterState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +33,9 @@ public final class FileScorerArchive implements ScorerArchive {
     private static final int FORMAT = 1;
     static final String MANIFEST_NAME = "scorers.yaml";
 
+    /** Marks a copy that one operator has uploaded, and that no second operator may have confirmed. */
+    static final String UPLOAD_MARKER_NAME = "uploaded";
+
     private record Manifest(int format, List<ScorerConfig> scorers) {}
 
     /** Which digest of a {@link Version} names a copy. */
@@ -47,36 +54,75 @@ public final class FileScorerArchive implements ScorerArchive {
     }
 
     private final Path directory;
+    private volatile ClusterState topology = ClusterState.getDefaultInstance();
 
     public FileScorerArchive(Path directory) {
         this.directory = directory;
     }
 
     @Override
+    public void setTopology(ClusterState newTopology) {
+        topology = newTopology;
+    }
+
+    /** Returns whether the catalog records the hash of each published content. */
+    boolean usesContentHashes() {
+        return FeatureGate.V0_6.isOpen(topology);
+    }
+
+    @Override
     public Version addVersion(List<ScorerConfig> configs, Path baseDirectory) throws IOException {
-        List<ScorerConfig> scorers = SettingsOrder.removeEntries(configs);
-        long digest = ScorerDigests.computeDigest(scorers, baseDirectory);
-        Optional<Version> archived = Optional.empty();
+        Version version = ScorerDigests.describeVersion(configs, baseDirectory);
+        // An intact copy needs no write, so a worker starts on a full disk. The digest omits the costs of stand-ins.
+        List<ScorerConfig> copies = renameClassPaths(version.scorers(), baseDirectory, /* isLegacy= */ false);
+        Optional<Version> archived = findIntactCopy(version.digest())
+                .filter(copy -> copy.contentHash().equals(version.contentHash())
+                        && copy.scorers().equals(copies));
+        if (archived.isEmpty()) {
+            return copyVersion(version, DigestForm.CURRENT, /* isUpload= */ false);
+        }
+        Files.deleteIfExists(getDirectory(version.digest()).resolve(UPLOAD_MARKER_NAME));
+        return archived.get();
+    }
+
+    /**
+     * Adds the content of a package under {@code digest}, which is its current or unordered one, and keeps an intact copy of the same
+     * content. Only the published content replaces other content.
+     *
+     * @throws ShuntException if {@code digest} stands for other content
+     */
+    synchronized Version addPackagedVersion(Version version, long digest, boolean isUpload) throws IOException {
+        ClusterState state = topology;
+        boolean isCurrent = digest == version.digest();
+        Optional<Version> archived = findIntactCopy(digest).filter(copy -> !copy.conflictsWith(state, digest));
+        boolean hasOtherContent = isUpload
+                && archived.filter(copy -> !copy.contentHash().equals(version.contentHash()))
+                        .isPresent();
+        if (hasOtherContent || version.conflictsWith(state, digest)) {
+            throw ShuntException.invalidArgument(
+                    "scorer_digest=%s stands for other content than this package; change any of its files to obtain another digest"
+                            .formatted(KeptScorerVersions.formatDigest(digest)));
+        }
+        return archived.isPresent() && (isUpload || isPermitted(archived.get(), digest))
+                ? archived.get()
+                : copyVersion(
+                        version,
+                        isCurrent ? DigestForm.CURRENT : DigestForm.UNORDERED,
+                        isUpload && usesContentHashes());
+    }
+
+    private Optional<Version> findIntactCopy(long digest) {
         try {
-            archived = findVersion(digest);
+            return readCopy(digest);
         } catch (IOException | RuntimeException e) {
             LOG.warn("Replacing the unreadable copy of the scorers in {}: {}", getDirectory(digest), e.toString());
+            return Optional.empty();
         }
-        // An intact copy needs no write, so a worker starts on a full disk. The digest omits the costs of stand-ins.
-        List<ScorerConfig> copies = renameClassPaths(scorers, baseDirectory, /* isLegacy= */ false);
-        return archived.isPresent() && archived.get().scorers().equals(copies)
-                ? archived.get()
-                : copyVersion(scorers, baseDirectory, DigestForm.CURRENT);
     }
 
     @Override
     public void addLegacyVersion(Version version) throws IOException {
-        copyVersion(version.scorers(), version.baseDirectory(), DigestForm.LEGACY);
-    }
-
-    /** Records that the unordered digest of {@code version}, which is another worker's copy under that digest, stands for its order. */
-    Version addUnorderedVersion(Version version) throws IOException {
-        return copyVersion(version.scorers(), version.baseDirectory(), DigestForm.UNORDERED);
+        copyVersion(version, DigestForm.LEGACY, /* isUpload= */ false);
     }
 
     /** Returns the scorers with the class paths of their copies. Under a legacy digest, no worker has the names of data files. */
@@ -95,8 +141,9 @@ public final class FileScorerArchive implements ScorerArchive {
         return copies;
     }
 
-    private synchronized Version copyVersion(List<ScorerConfig> scorers, Path baseDirectory, DigestForm form)
-            throws IOException {
+    private synchronized Version copyVersion(Version version, DigestForm form, boolean isUpload) throws IOException {
+        List<ScorerConfig> scorers = version.scorers();
+        Path baseDirectory = version.baseDirectory();
         boolean isLegacy = form == DigestForm.LEGACY;
         Path stagingDirectory = directory.resolve("staging");
         DirectoryTrees.delete(stagingDirectory);
@@ -114,6 +161,9 @@ public final class FileScorerArchive implements ScorerArchive {
         var manifest =
                 new Manifest(FORMAT, form == DigestForm.CURRENT ? addOrderEntries(copies, stagingDirectory) : copies);
         Files.writeString(stagingDirectory.resolve(MANIFEST_NAME), ClusterFile.formatYaml(manifest));
+        if (isUpload) {
+            Files.createFile(stagingDirectory.resolve(UPLOAD_MARKER_NAME));
+        }
         for (Path path : DirectoryTrees.list(stagingDirectory)) {
             DurableFiles.sync(path);
         }
@@ -123,7 +173,13 @@ public final class FileScorerArchive implements ScorerArchive {
         Files.move(stagingDirectory, versionDirectory, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(directory);
         return new Version(
-                staged.digest(), staged.unorderedDigest(), staged.legacyDigest(), copies, versionDirectory, isLegacy);
+                staged.digest(),
+                staged.unorderedDigest(),
+                staged.legacyDigest(),
+                staged.contentHash(),
+                copies,
+                versionDirectory,
+                isLegacy);
     }
 
     /** Writes the {@link SettingsOrder} files, and returns {@code copies} with them on their class paths. */
@@ -157,6 +213,19 @@ public final class FileScorerArchive implements ScorerArchive {
 
     @Override
     public Optional<Version> findVersion(long digest) throws IOException {
+        return readCopy(digest).filter(copy -> isPermitted(copy, digest));
+    }
+
+    /** Two operators may have confirmed a digest for a cluster file's content, which has no recorded hash. */
+    private boolean isPermitted(Version copy, long digest) {
+        ClusterState state = topology;
+        return KeptScorerVersions.findContentHash(state, digest).isPresent()
+                ? !copy.conflictsWith(state, digest)
+                : !(state.getRequireSecondOperator()
+                        && Files.exists(getDirectory(digest).resolve(UPLOAD_MARKER_NAME)));
+    }
+
+    private Optional<Version> readCopy(long digest) throws IOException {
         Path versionDirectory = getDirectory(digest);
         if (!Files.exists(versionDirectory)) {
             return Optional.empty();

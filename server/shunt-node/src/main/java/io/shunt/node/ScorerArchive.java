@@ -1,6 +1,9 @@
 package io.shunt.node;
 
+import com.google.protobuf.ByteString;
 import io.shunt.node.config.ScorerConfig;
+import io.shunt.protocol.KeptScorerVersions;
+import io.shunt.protocol.wire.ClusterState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +28,9 @@ public interface ScorerArchive {
         }
 
         @Override
+        public void setTopology(ClusterState topology) {}
+
+        @Override
         public void retainVersions(Set<Long> digests) {}
     };
 
@@ -33,12 +39,14 @@ public interface ScorerArchive {
      *
      * @param unorderedDigest the digest of releases 0.3.0 to 0.5.0, which a catalog may still hold. Settings in any order share it, so only a copy under it has the right order
      * @param legacyDigest the digest of release 0.2.0, which a catalog may still hold. Different settings can share it
+     * @param contentHash the SHA-256 of what {@code digest} covers, which tells apart versions whose digests collide
      * @param isParentFirst whether the class paths are loaded as in 0.2.0: after the node's own, and not as the context class loader
      */
     record Version(
             long digest,
             long unorderedDigest,
             long legacyDigest,
+            ByteString contentHash,
             List<ScorerConfig> scorers,
             Path baseDirectory,
             boolean isParentFirst) {
@@ -56,12 +64,20 @@ public interface ScorerArchive {
             return expectedDigest == digest || expectedDigest == unorderedDigest;
         }
 
+        /** Returns whether {@code topology} has published other content under {@code activeDigest}. */
+        boolean conflictsWith(ClusterState topology, long activeDigest) {
+            return !KeptScorerVersions.findContentHash(topology, activeDigest)
+                    .orElse(contentHash)
+                    .equals(contentHash);
+        }
+
         /** Returns this version as it scores under {@code activeDigest}, which is one of its digests. */
         public Version resolveDigest(long activeDigest) {
             return new Version(
                     digest,
                     unorderedDigest,
                     legacyDigest,
+                    contentHash,
                     scorers,
                     baseDirectory,
                     !isTransferableAs(activeDigest) && ScorerDigests.hasClassPath(scorers));
@@ -72,6 +88,9 @@ public interface ScorerArchive {
 
     /** Records that the legacy digest of {@code version} stands for its settings, and no others. */
     void addLegacyVersion(Version version) throws IOException;
+
+    /** Hides the copies that {@code topology} does not permit from {@link #findVersion}. It does not block. */
+    void setTopology(ClusterState topology);
 
     /** Finds the version that was added under {@code digest}, which may be any of its digests. */
     Optional<Version> findVersion(long digest) throws IOException;

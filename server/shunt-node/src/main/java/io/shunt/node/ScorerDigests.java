@@ -1,5 +1,6 @@
 package io.shunt.node;
 
+import com.google.protobuf.ByteString;
 import io.shunt.api.Scorer;
 import io.shunt.node.config.ScorerConfig;
 import io.shunt.protocol.codec.Sha256;
@@ -45,17 +46,58 @@ public final class ScorerDigests {
     public static ScorerArchive.Version describeVersion(List<ScorerConfig> configs, Path baseDirectory)
             throws IOException {
         List<ScorerConfig> scorers = SettingsOrder.removeEntries(configs);
-        long legacyDigest = computeLegacyDigest(scorers, baseDirectory, _ -> Optional.empty());
-        long unorderedDigest =
-                extendDigest(legacyDigest, scorers, listResourceNames(scorers, baseDirectory, _ -> Optional.empty()));
+        byte[] codeHash = hashClassPaths(scorers, baseDirectory, _ -> Optional.empty());
+        long legacyDigest = computeLegacyDigest(scorers, codeHash);
+        List<String> resourceNames = listResourceNames(scorers, baseDirectory, _ -> Optional.empty());
+        long unorderedDigest = extendDigest(legacyDigest, scorers, resourceNames);
         long digest = scorers.stream().map(SettingsOrder::encodeOrder).allMatch(Optional::isEmpty)
                 ? unorderedDigest
                 : extendDigest(
-                        computeLegacyDigest(scorers, baseDirectory, SettingsOrder::encodeOrder),
+                        computeLegacyDigest(
+                                scorers, hashClassPaths(scorers, baseDirectory, SettingsOrder::encodeOrder)),
                         scorers,
                         listResourceNames(scorers, baseDirectory, SettingsOrder::encodeOrder));
         return new ScorerArchive.Version(
-                digest, unorderedDigest, legacyDigest, scorers, baseDirectory, /* isParentFirst= */ false);
+                digest,
+                unorderedDigest,
+                legacyDigest,
+                hashContent(scorers, codeHash, resourceNames),
+                scorers,
+                baseDirectory,
+                /* isParentFirst= */ false);
+    }
+
+    /** Covers what the digest covers, but truncates no input, and gives each its length. */
+    private static ByteString hashContent(List<ScorerConfig> scorers, byte[] codeHash, List<String> resourceNames)
+            throws IOException {
+        MessageDigest digest = Sha256.createDigest();
+        var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        output.write(codeHash);
+        output.writeInt(scorers.size());
+        for (ScorerConfig scorer : scorers) {
+            writeText(scorer.name(), output);
+            writeText(Objects.toString(scorer.className(), ""), output);
+            output.writeBoolean(scorer.evaluation() == ScorerConfig.Evaluation.ON_DEMAND);
+            output.writeInt(scorer.classPath().size());
+            writeSettings(scorer.settings(), output);
+        }
+        for (String name : resourceNames) {
+            writeText(name, output);
+        }
+        return ByteString.copyFrom(digest.digest());
+    }
+
+    private static void writeSettings(Map<String, String> settings, DataOutputStream output) throws IOException {
+        output.writeInt(settings.size());
+        for (Map.Entry<String, String> setting : settings.entrySet()) {
+            writeText(setting.getKey(), output);
+            writeText(setting.getValue(), output);
+        }
+    }
+
+    private static void writeText(String text, DataOutputStream output) throws IOException {
+        output.writeInt(text.length());
+        output.writeChars(text);
     }
 
     private static List<String> listResourceNames(
@@ -107,27 +149,30 @@ public final class ScorerDigests {
             output.writeUTF(name);
         }
         for (ScorerConfig scorer : scorers) {
-            output.writeInt(scorer.settings().size());
-            for (Map.Entry<String, String> setting : new TreeMap<>(scorer.settings()).entrySet()) {
-                for (String text : List.of(setting.getKey(), setting.getValue())) {
-                    output.writeInt(text.length());
-                    output.writeChars(text);
-                }
-            }
+            writeSettings(new TreeMap<>(scorer.settings()), output);
         }
         return ByteBuffer.wrap(digest.digest()).getLong();
     }
 
-    private static long computeLegacyDigest(
+    private static long computeLegacyDigest(List<ScorerConfig> scorers, byte[] codeHash) {
+        return hasOnlyStandIns(scorers)
+                ? ScorerConfig.computeSettingsDigest(scorers)
+                : ByteBuffer.wrap(codeHash).getLong();
+    }
+
+    private static boolean hasOnlyStandIns(List<ScorerConfig> scorers) {
+        return scorers.stream().allMatch(scorer -> scorer.className() == null);
+    }
+
+    private static byte[] hashClassPaths(
             List<ScorerConfig> scorers, Path baseDirectory, Function<ScorerConfig, Optional<byte[]>> orderEncoder)
             throws IOException {
-        long settingsDigest = ScorerConfig.computeSettingsDigest(scorers);
-        if (scorers.stream().allMatch(scorer -> scorer.className() == null)) {
-            return settingsDigest;
+        if (hasOnlyStandIns(scorers)) {
+            return new byte[0];
         }
         MessageDigest digest = Sha256.createDigest();
         var output = new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        output.writeLong(settingsDigest);
+        output.writeLong(ScorerConfig.computeSettingsDigest(scorers));
         for (ScorerConfig scorer : scorers) {
             // The class may be on the node's own class path.
             try (InputStream classFile = scorer.className() == null
@@ -144,7 +189,7 @@ public final class ScorerDigests {
             }
             output.writeInt(scorer.classPath().size() + (order.isPresent() ? 1 : 0));
         }
-        return ByteBuffer.wrap(digest.digest()).getLong();
+        return digest.digest();
     }
 
     /** Returns the regular files of a jar's or directory's path, in order and through symbolic links. */

@@ -152,6 +152,7 @@ final class ScorerPackageServer implements Component {
                                     .setStoredByteCount(chunk.getByteCount())
                                     .setVersion(ScorerVersion.newBuilder()
                                             .setDigest(digest)
+                                            .setContentSha256(store.getPublishedHash(version))
                                             .addAllNames(version.scorers().stream()
                                                     .map(ScorerConfig::name)
                                                     .toList())

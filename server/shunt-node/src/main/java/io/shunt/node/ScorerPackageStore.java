@@ -87,14 +87,8 @@ final class ScorerPackageStore {
             List<ScorerConfig> scorers =
                     ScorerPackages.unpackScorers(file, unpackedDirectory, Limits.MAX_SCORER_PACKAGE_BYTES);
             ScorerArchive.Version unpacked = ScorerDigests.describeVersion(scorers, unpackedDirectory);
-            long digest = selectDigest(unpacked, fetchedDigest);
-            Optional<ScorerArchive.Version> archived = findIntactVersion(digest);
-            if (archived.isPresent()) {
-                return archived.get();
-            }
-            return digest == unpacked.digest()
-                    ? archive.addVersion(scorers, unpackedDirectory)
-                    : archive.addUnorderedVersion(unpacked);
+            return archive.addPackagedVersion(
+                    unpacked, selectDigest(unpacked, fetchedDigest), /* isUpload= */ fetchedDigest == null);
         } finally {
             Files.deleteIfExists(file);
             DirectoryTrees.delete(unpackedDirectory);
@@ -104,6 +98,11 @@ final class ScorerPackageStore {
     /** Returns the digest under which {@link #installPackage} stores {@code version}. */
     static long selectDigest(ScorerArchive.Version version, @Nullable Long fetchedDigest) {
         return fetchedDigest != null && version.isTransferableAs(fetchedDigest) ? fetchedDigest : version.digest();
+    }
+
+    /** Returns the hash with which {@code version} is published, which is empty before cluster version 7. It does not block. */
+    ByteString getPublishedHash(ScorerArchive.Version version) {
+        return archive.usesContentHashes() ? version.contentHash() : ByteString.EMPTY;
     }
 
     boolean mayHaveVersion(long digest) {

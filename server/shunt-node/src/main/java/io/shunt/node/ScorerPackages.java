@@ -38,8 +38,11 @@ public final class ScorerPackages {
         try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(packageFile)))) {
             // Jars and models hardly compress, and the workers that pack them are serving queries.
             zip.setLevel(Deflater.NO_COMPRESSION);
-            for (Path path :
-                    DirectoryTrees.list(directory).stream().sorted().skip(1).toList()) {
+            for (Path path : DirectoryTrees.list(directory).stream()
+                    .sorted()
+                    .skip(1)
+                    .filter(file -> !file.equals(directory.resolve(FileScorerArchive.UPLOAD_MARKER_NAME)))
+                    .toList()) {
                 boolean isDirectory = Files.isDirectory(path);
                 var entry = new ZipEntry(directory.relativize(path) + (isDirectory ? "/" : ""));
                 entry.setTimeLocal(ENTRY_TIME);

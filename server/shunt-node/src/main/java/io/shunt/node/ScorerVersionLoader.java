@@ -73,6 +73,7 @@ final class ScorerVersionLoader {
             return Optional.of(
                     configuredScorers != null
                                     && version.get().digest() == configuredVersion.digest()
+                                    && version.get().contentHash().equals(configuredVersion.contentHash())
                                     && !version.get().isParentFirst()
                             ? configuredScorers
                             : factory.loadScorers(version.get()));

@@ -171,6 +171,7 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
     @Override
     public void onTopology(Topology topology) {
         long digest = resolveAlias(topology.getState().getScorerDigest());
+        archive.setTopology(topology.getState());
         legacySettings.setWorkers(topology.getWorkers());
         isAdoptionPending = ScorerRegistration.isPending(describeScorers(), topology.getState());
         if (topology.getEpoch() == 0 || isAdoptionPending) {
@@ -182,7 +183,10 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
                 .map(version -> resolveAlias(version.getDigest()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         boolean isActivation = !Objects.equals(activeDigest, digest);
-        if (!isActivation && keptDigests.equals(previousDigests)) {
+        List<Long> conflictingDigests =
+                keptDigests.stream().filter(this::holdsOtherContent).toList();
+        conflictingDigests.forEach(this::unloadVersion);
+        if (!isActivation && keptDigests.equals(previousDigests) && conflictingDigests.isEmpty()) {
             return;
         }
         activeDigest = digest;
@@ -197,6 +201,11 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
         if (isActivation && scorersByDigest.containsKey(digest)) {
             logDifference();
         }
+    }
+
+    private boolean holdsOtherContent(long digest) {
+        LoadedScorers loaded = scorersByDigest.get(digest);
+        return loaded != null && loaded.version().conflictsWith(state, digest);
     }
 
     private void keepVersion(long digest) {
@@ -214,7 +223,7 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
     }
 
     private void unloadVersion(long digest) {
-        unloadTimerByDigest.remove(digest);
+        Optional.ofNullable(unloadTimerByDigest.remove(digest)).ifPresent(Cancellable::cancel);
         LoadedScorers loaded = requireNonNull(scorersByDigest.remove(digest));
         LOG.info("Unloading scorer_digest={}", formatDigest(digest));
         discardScorers(loaded);
@@ -253,6 +262,11 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
 
     @Override
     public void onLoaded(long digest, @Nullable LoadedScorers scorers) {
+        if (scorers != null && scorers.version().conflictsWith(state, digest)) {
+            discardScorers(scorers);
+            keepVersion(digest);
+            return;
+        }
         if (scorers != null) {
             acquisitionByDigest.remove(digest);
             scorersByDigest.put(digest, scorers);

@@ -49,9 +49,13 @@ class ScorerDistributionTest {
             IntStream.range(0, 6).mapToObj(index -> "rule-" + index).toList();
     private static final List<ScorerConfig> STAND_IN = List.of(ScorerConfig.createStandIn("risk", 0));
 
+    /** Found by a birthday search: as the class of the scorer {@code risk}, both give one digest. */
+    private static final List<String> COLLIDING_CLASS_NAMES = List.of("a.Cpilblielehohbilo", "a.Cbbklcobolafpalhg");
+
     private final VirtualScheduler scheduler = new VirtualScheduler(1);
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     private final Map<String, Worker> workerById = new HashMap<>();
+    private final List<ScorerArchive.Version> loadedVersions = new ArrayList<>();
     private final List<Long> killedDigests = new ArrayList<>();
     private final ClusterState.Builder state = ClusterState.newBuilder()
             .setEpoch(1)
@@ -177,7 +181,8 @@ class ScorerDistributionTest {
         var archive = new FileScorerArchive(directory.resolve("rule-1"));
         ScorerArchive.Version version = ScorerDigests.describeVersion(activeScorers, directory);
         if (isUnorderedDigest) {
-            digest = archive.addUnorderedVersion(version).unorderedDigest();
+            digest = archive.addPackagedVersion(version, version.unorderedDigest(), /* isUpload= */ false)
+                    .unorderedDigest();
         } else {
             digest = archive.addVersion(activeScorers, directory).digest();
         }
@@ -274,6 +279,78 @@ class ScorerDistributionTest {
                 .containsExactly("%016x".formatted(state.getScorerDigest()));
     }
 
+    @Test
+    void workersLoadOnlyThePublishedOneOfTwoPackagesWithOneDigest() throws IOException {
+        state.setClusterVersion(ProtocolVersions.V0_6);
+        announceTopology();
+        ByteString unpublishedPackage = createCollidingPackage(0);
+        storeUploadOnWorker("rule-0", unpublishedPackage);
+        workerById.get("rule-1").node().crash();
+        startWorker("rule-1", createCollidingScorers(0));
+        ByteString publishedHash =
+                storeUploadOnWorker("rule-2", createCollidingPackage(1)).contentHash();
+
+        state.addScorerContentsBuilder().setDigest(digest).setSha256(publishedHash);
+        publishVersion();
+
+        assertThat(listHolders()).isEqualTo(WORKER_IDS);
+        assertThat(loadedVersions.stream()
+                        .filter(version -> version.digest() == digest)
+                        .skip(1))
+                .as("the versions that follow rule-1's configured one")
+                .hasSize(WORKER_IDS.size())
+                .allMatch(version -> version.scorers().equals(createCollidingScorers(1)));
+        packageBytes = unpublishedPackage;
+        assertThat(uploadPackage().getFailure().getMessage()).contains("other content");
+    }
+
+    @Test
+    void anUploadDoesNotReplaceTheConfiguredVersionThatTwoOperatorsActivate() throws IOException {
+        state.setClusterVersion(ProtocolVersions.V0_6).setRequireSecondOperator(true);
+        announceTopology();
+        packageBytes = createCollidingPackage(0);
+        assertThat(uploadPackage().getVersion().getContentSha256()).hasSize(32);
+        String configuredId = WORKER_IDS.stream()
+                .filter(id -> !Files.exists(directory.resolve(id).resolve("transfers")))
+                .findFirst()
+                .orElseThrow();
+        workerById.get(configuredId).node().crash();
+        startWorker(configuredId, createCollidingScorers(1));
+
+        state.setScorerDigest(digest);
+        announceTopology();
+
+        assertThat(listHolders()).isEqualTo(WORKER_IDS);
+        assertThat(loadedVersions).noneMatch(version -> version.scorers().equals(createCollidingScorers(0)));
+    }
+
+    private static List<ScorerConfig> createCollidingScorers(int index) {
+        return List.of(ScorerConfig.createForClass("risk", COLLIDING_CLASS_NAMES.get(index), List.of(), Map.of()));
+    }
+
+    /** Also sets {@link #digest}, which is the same for both indexes. */
+    private ByteString createCollidingPackage(int index) throws IOException {
+        ScorerArchive.Version version = new FileScorerArchive(directory.resolve("client-" + index))
+                .addVersion(createCollidingScorers(index), directory);
+        digest = version.digest();
+        assertThat(ScorerDigests.computeDigest(createCollidingScorers(1 - index), directory))
+                .isEqualTo(digest);
+        Path file = directory.resolve("package-" + index + ".zip");
+        ScorerPackages.writePackage(version, file);
+        return ByteString.copyFrom(Files.readAllBytes(file));
+    }
+
+    private ScorerArchive.Version storeUploadOnWorker(String id, ByteString content) throws IOException {
+        var store = new ScorerPackageStore(new FileScorerArchive(directory.resolve(id)));
+        PackageChunk chunk = PackageChunk.newBuilder()
+                .setSha256(Sha256.hash(content))
+                .setByteCount(content.size())
+                .setData(content)
+                .build();
+        store.appendChunk(chunk);
+        return store.installPackage(chunk, /* fetchedDigest= */ null);
+    }
+
     private void startWorker(String id) throws IOException {
         startWorker(id, STAND_IN);
     }
@@ -305,6 +382,7 @@ class ScorerDistributionTest {
         if (failsLoad) {
             throw new IOException("injected");
         }
+        loadedVersions.add(version);
         return new LoadedScorers(version, List.of(), () -> killedDigests.add(version.digest()));
     }
 

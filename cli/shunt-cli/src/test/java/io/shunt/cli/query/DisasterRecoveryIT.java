@@ -196,6 +196,7 @@ class DisasterRecoveryIT {
                 Files.readString(file.getSecretsDirectory().resolve("recovery.token")));
         assertThat(CLUSTER.run("catalog", "restore", backup).errors()).contains("--version-floor");
 
+        long restoreStartMillis = System.currentTimeMillis();
         assertThat(CLUSTER.run("catalog", "restore", backup, "--version-floor=3000")
                         .errors())
                 .isEmpty();
@@ -205,7 +206,9 @@ class DisasterRecoveryIT {
                 ProcessFile.read(CLUSTER.getDirectory().getProcessFile()).token());
         sweep(admin).assertError(503, "INPUT_UNAVAILABLE");
         assertThat(CLUSTER.run("catalog", "accept-loss").errors()).isEmpty();
-        assertSweep(admin, 4_001);
+        long version = admin.get("/v1/rules").assertSuccess().get("version").asLong();
+        assertThat(version).isGreaterThan(restoreStartMillis);
+        assertSweep(admin, version);
     }
 
     /** The directory is opened again, because commands have changed the cluster file. */

@@ -189,6 +189,8 @@ public final class AuditEvents {
                     ClusterState.GENERATION_FIELD_NUMBER,
                     ClusterState.CATALOG_ID_FIELD_NUMBER,
                     ClusterState.SCORER_CHANGE_VERSION_FIELD_NUMBER,
+                    ClusterState.SCORER_CONTENTS_FIELD_NUMBER,
+                    ClusterState.RESTART_DRAINED_NODE_IDS_FIELD_NUMBER,
                     ClusterState.STARTED_GROUP_IDS_FIELD_NUMBER,
                     ClusterState.EMPTY_GROUP_IDS_FIELD_NUMBER,
                     ClusterState.SHRUNK_GROUP_IDS_FIELD_NUMBER,

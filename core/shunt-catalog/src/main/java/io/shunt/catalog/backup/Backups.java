@@ -3,6 +3,7 @@ package io.shunt.catalog.backup;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
+import io.shunt.catalog.ScorerChanges;
 import io.shunt.catalog.SettingChanges;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.history.ContentHashes;
@@ -302,6 +303,7 @@ public final class Backups {
                 Lineages.continueLineage(next, backup, backupVersion, backupVersion);
                 next.getLineageBuilder().setIsForced(true);
             }
+            ScorerChanges.restoreScorers(next, backup);
             return SettingChanges.restoreSettings(current, next.build(), backup, wallTimeMillis);
         }
         if (!options.hasVersionFloor() || !options.getNewToken().getRolesList().contains(TokenRole.OPERATOR)) {
@@ -317,7 +319,13 @@ public final class Backups {
         if (!isBackupKnown && !retiresStations(current, backup)) {
             restoreStations(topology, backup);
         }
+        if (!isBackupKnown) {
+            ScorerChanges.restoreScorers(topology, backup);
+        }
         Lineages.continueLineage(topology, backup, floor, backupVersion);
+        // The floor is a guess. As in a forced recovery, a right clock exceeds every lost number.
+        topology.getLineageBuilder()
+                .setVersionFloor(Math.max(topology.getLineage().getVersionFloor(), wallTimeMillis));
         if (lineage.getAwaitsRestore()) {
             RetentionIncreases.markUnconfirmed(topology);
         }
