@@ -12,7 +12,10 @@ Up to three clusters shared four cores of a loaded host, and most cases ran once
 | Not run | 1,000,000 versions; 100,000 requests a second; a Java response past a quarter of the coordinator's heap; the reserves; a complete restore of 2 GB |
 
 Ten results of 644 MB in a row left a coordinator at 4.9 GiB of resident memory.
-Left as they are: the limits in characters count UTF-16 units, `cluster init` accepts over 4,096 members, and of over 256 concurrent token changes some get 409 and change nothing.
+Left as they are: the limits in characters count UTF-16 units, and of over 256 concurrent token changes some get 409 and change nothing.
 
 Under a fast-growing history, replicas logged that a snapshot had timed out although it was written. By reading, Ratis 3.3.1 never cancels a snapshot request's timer,
-which fails whichever request is pending 60 s later. At worst that snapshot is skipped until the next is due, and the log still has its entries, so this is left too.
+which fails whichever request is pending 60 s later. At worst that snapshot is skipped until the next is due, and the log still has its entries.
+
+Two of these were fixed later (N65). A replica repeats a request for a snapshot that fails before its own timeout (`RatisServerTest`). A timeout that never fires was rejected, because its timer would keep each closed server on the heap.
+`cluster init` refuses over 4,096 members (`ClusterInitializerTest.refusesMoreMembersThanACatalogAccepts`). It also names each certificate that it writes, which the manual tells the operator to copy.

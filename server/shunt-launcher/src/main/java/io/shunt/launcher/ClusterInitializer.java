@@ -1,5 +1,6 @@
 package io.shunt.launcher;
 
+import io.shunt.catalog.TopologyChanges;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.protocol.Quorums;
@@ -12,20 +13,26 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Completes a cluster file that an operator wrote. A second run changes nothing that the first one created. */
 public final class ClusterInitializer {
     private ClusterInitializer() {}
 
-    /** Appends the missing sections, which keeps the operator's comments, and creates the missing secrets. */
-    public static ClusterFile initialize(Path path, @Nullable Quorums quorums) throws IOException {
+    /** Appends the missing sections, which keeps the operator's comments, and creates the missing secrets. {@code onCertificate} gets each new or renewed one. */
+    public static ClusterFile initialize(Path path, @Nullable Quorums quorums, Consumer<Path> onCertificate)
+            throws IOException {
         if (quorums != null && quorums.confirmsSingleCopy()) {
             throw new IllegalArgumentException(
                     "N=%d, W=1: expected W >= 2, so that a confirmed scan survives the loss of one disk"
                             .formatted(quorums.replicaCount()));
         }
         ClusterFile file = ClusterFile.read(path);
+        if (file.config().members().size() > TopologyChanges.MAX_MEMBER_COUNT) {
+            throw new IllegalArgumentException("%s has member_count=%d, expected at most %d"
+                    .formatted(path, file.config().members().size(), TopologyChanges.MAX_MEMBER_COUNT));
+        }
         Map<String, Object> additions = new TreeMap<>();
         if (file.config().replicaGroups().isEmpty()) {
             additions.put(
@@ -37,7 +44,7 @@ public final class ClusterInitializer {
             appendSections(path, additions);
             file = ClusterFile.read(path);
         }
-        Secrets.createMissing(file);
+        Secrets.createMissing(file).forEach(onCertificate);
         return file;
     }
 

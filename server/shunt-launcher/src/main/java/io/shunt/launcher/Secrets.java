@@ -9,9 +9,11 @@ import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.transport.CertificateAuthority;
+import io.shunt.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,12 +31,15 @@ final class Secrets {
         return Files.readString(file).strip();
     }
 
-    /** Creates the cluster secret and, with TLS, the authority and each member's certificate, unless they are current. */
-    static void createMissing(ClusterFile file) throws IOException {
+    /** Creates the cluster secret and, with TLS, the authority and each member's certificate, unless they are current. Returns the certificates that it has written. */
+    static List<Path> createMissing(ClusterFile file) throws IOException {
+        List<Path> certificates = new ArrayList<>();
         readOrCreateToken(file.getClusterSecretFile());
         if (file.config().tls()) {
             CertificateAuthority authority = CertificateAuthority.openOrCreate(file.getSecretsDirectory());
-            authority.renewOwnCertificateIfDue();
+            if (authority.renewOwnCertificateIfDue()) {
+                certificates.add(file.getSecretsDirectory().resolve(TlsFiles.CA_CERTIFICATE_NAME));
+            }
             for (MemberConfig member : file.config().members()) {
                 Stream<String> sharedNames =
                         member.role() == NodeRole.COORDINATOR ? file.config().sharedNames().stream() : Stream.empty();
@@ -43,8 +48,11 @@ final class Secrets {
                         .toList();
                 if (!authority.hasCurrentCertificate(member.id(), hosts)) {
                     authority.issue(member.id(), hosts);
+                    certificates.add(TlsFiles.locate(file.getSecretsDirectory(), member.id())
+                            .certificate());
                 }
             }
         }
+        return certificates;
     }
 }

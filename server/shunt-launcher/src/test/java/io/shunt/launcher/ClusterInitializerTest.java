@@ -3,6 +3,7 @@ package io.shunt.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shunt.catalog.TopologyChanges;
 import io.shunt.node.config.ClusterFile;
 import io.shunt.node.config.GroupConfig;
 import io.shunt.protocol.Quorums;
@@ -15,7 +16,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +35,8 @@ class ClusterInitializerTest {
               - {id: intake-0, role: intake, rack: 0, address: "b.example:7001"}
             """;
 
+    private final List<Path> writtenCertificates = new ArrayList<>();
+
     @TempDir
     private Path directory;
 
@@ -38,15 +44,14 @@ class ClusterInitializerTest {
     void initializesTheShippedExample() throws IOException {
         Path path = Files.copy(Path.of("../../deploy/cluster.yaml"), directory.resolve("cluster.yaml"));
 
-        assertThat(ClusterInitializer.initialize(path, null).config().replicaGroups())
+        assertThat(initializeFile(path, null).config().replicaGroups())
                 .isNotEmpty()
                 .allMatch(group -> group.replicas().size() == 4);
     }
 
     @Test
     void createsGroupsAndPrivateSecretsButNoToken() throws IOException {
-        ClusterFile file =
-                ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
+        ClusterFile file = initializeFile(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
 
         assertThat(file.path()).content().startsWith(FILE);
         assertThat(file.config().replicaGroups())
@@ -62,7 +67,7 @@ class ClusterInitializerTest {
     @Test
     void onlyIssuesCertificateWhenMemberIsAdded() throws IOException {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE);
-        ClusterFile first = ClusterInitializer.initialize(path, null);
+        ClusterFile first = initializeFile(path, null);
         String firstKey = Files.readString(first.getSecretsDirectory().resolve("intake-0.key"));
         Files.writeString(
                 path,
@@ -71,8 +76,10 @@ class ClusterInitializerTest {
                                 "members:\n",
                                 "members:\n  - {id: intake-1, role: intake, rack: 1, address: \"c.example:7001\"}\n"));
 
-        ClusterFile second = ClusterInitializer.initialize(path, null);
+        ClusterFile second = initializeFile(path, null);
 
+        assertThat(writtenCertificates)
+                .containsExactly(second.getSecretsDirectory().resolve("intake-1.pem"));
         assertThat(second.config().replicaGroups()).isEqualTo(first.config().replicaGroups());
 
         assertThat(second.getSecretsDirectory().resolve("intake-0.key")).hasContent(firstKey);
@@ -81,8 +88,7 @@ class ClusterInitializerTest {
 
     @Test
     void revokesCertificateAndIssuesAnother() throws IOException {
-        ClusterFile file =
-                ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
+        ClusterFile file = initializeFile(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
         Path certificate = file.getSecretsDirectory().resolve("front.pem");
         String revokedCertificate = Files.readString(certificate);
 
@@ -99,12 +105,11 @@ class ClusterInitializerTest {
     @Test
     void reissuesCertificateForSharedNameOnTheSameKey() throws Exception {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE);
-        ClusterInitializer.initialize(path, null);
+        initializeFile(path, null);
         X509Certificate coordinatorCertificate = readCertificate("front");
         X509Certificate workerCertificate = readCertificate("intake-0");
 
-        ClusterInitializer.initialize(
-                Files.writeString(path, "shared_names: [shunt.example]\n", StandardOpenOption.APPEND), null);
+        initializeFile(Files.writeString(path, "shared_names: [shunt.example]\n", StandardOpenOption.APPEND), null);
 
         assertThat(readCertificate("front").getSubjectAlternativeNames())
                 .map(name -> name.get(1).toString())
@@ -116,12 +121,11 @@ class ClusterInitializerTest {
     /** Revocation compares keys, so it also covers the certificate that was deleted. */
     @Test
     void keepsKeyThroughRenewalUntilRevocation() throws Exception {
-        ClusterFile file =
-                ClusterInitializer.initialize(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
+        ClusterFile file = initializeFile(Files.writeString(directory.resolve("cluster.yaml"), FILE), null);
         PublicKey firstKey = readCertificate("front").getPublicKey();
 
         Files.delete(directory.resolve("secrets/front.pem"));
-        ClusterInitializer.initialize(file.path(), null);
+        initializeFile(file.path(), null);
         assertThat(readCertificate("front").getPublicKey()).isEqualTo(firstKey);
 
         ClusterInitializer.revokeCertificate(file, "front");
@@ -132,7 +136,7 @@ class ClusterInitializerTest {
     void leavesFileUnchangedWhenItCannotAppend() throws IOException {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), FILE + "replica_groups: []\n");
 
-        assertThatThrownBy(() -> ClusterInitializer.initialize(path, null)).hasMessageContaining("cannot append");
+        assertThatThrownBy(() -> initializeFile(path, null)).hasMessageContaining("cannot append");
         assertThat(path).hasContent(FILE + "replica_groups: []\n");
     }
 
@@ -141,9 +145,26 @@ class ClusterInitializerTest {
         String content = FILE + "  - {id: intake-1, role: intake, rack: 1, address: \"c.example:7001\"}\n";
         Path path = Files.writeString(directory.resolve("cluster.yaml"), content);
 
-        assertThatThrownBy(() -> ClusterInitializer.initialize(path, new Quorums(2, 1, 2)))
-                .hasMessageContaining("expected W >= 2");
+        assertThatThrownBy(() -> initializeFile(path, new Quorums(2, 1, 2))).hasMessageContaining("expected W >= 2");
         assertThat(path).hasContent(content);
+    }
+
+    @Test
+    void refusesMoreMembersThanACatalogAccepts() throws IOException {
+        String content = FILE
+                + IntStream.range(0, TopologyChanges.MAX_MEMBER_COUNT)
+                        .mapToObj(index -> "  - {id: extra-%d, role: rule, rack: 1, address: \"h%1$d.example:7001\"}\n"
+                                .formatted(index))
+                        .collect(Collectors.joining());
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), content);
+
+        assertThatThrownBy(() -> initializeFile(path, null)).hasMessageContaining("expected at most 4096");
+        assertThat(path).hasContent(content);
+    }
+
+    private ClusterFile initializeFile(Path path, Quorums quorums) throws IOException {
+        writtenCertificates.clear();
+        return ClusterInitializer.initialize(path, quorums, writtenCertificates::add);
     }
 
     private X509Certificate readCertificate(String nodeId) throws Exception {

@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -36,11 +37,15 @@ final class BatchRestart {
     /** The catalog refuses to drain the last join worker, whose restart is an outage anyway. */
     private final boolean hasLastJoinWorker;
 
+    private final boolean recordsDrainsInCatalog;
+
     BatchRestart(ShuntClient client, List<NodeStatus> nodes, Duration timeout) {
         this.client = client;
         this.nodes = nodes;
         this.timeout = timeout;
-        List<Member> members = readTopology(client).getMembersList();
+        ClusterState topology = readTopology(client);
+        recordsDrainsInCatalog = FeatureGate.V0_6.isOpen(topology);
+        List<Member> members = topology.getMembersList();
         alreadyDrainedIds =
                 members.stream().filter(Member::getDraining).map(Member::getId).collect(Collectors.toSet());
         hasLastJoinWorker = members.stream()
@@ -69,13 +74,16 @@ final class BatchRestart {
                 .toList();
         try (DrainRecords.LockedRecord record = records.createRecord(drainedIds)) {
             Runnable undoDrain = () -> {
-                setDraining(client, drainedIds, false);
+                undoDrain(client, drainedIds);
                 var _ = record.file().toFile().delete();
             };
             var shutdownHook = new Thread(undoDrain);
             Runtime.getRuntime().addShutdownHook(shutdownHook);
             try (Closeable _ = undoDrain::run) {
-                setDraining(client, drainedIds, true);
+                setDraining(
+                        client,
+                        drainedIds,
+                        SetDraining.newBuilder().setDraining(true).setIsForRestart(recordsDrainsInCatalog));
                 Thread.sleep(MAX_STATUS_AGE);
                 long startNanos = System.nanoTime();
                 restarter.restartNodes(nodes);
@@ -86,12 +94,13 @@ final class BatchRestart {
         }
     }
 
-    static void setDraining(ShuntClient client, List<String> nodeIds, boolean isDraining) {
+    static void undoDrain(ShuntClient client, List<String> nodeIds) {
+        setDraining(client, nodeIds, SetDraining.newBuilder());
+    }
+
+    static void setDraining(ShuntClient client, List<String> nodeIds, SetDraining.Builder draining) {
         if (!nodeIds.isEmpty()) {
-            var draining = SetDraining.newBuilder()
-                    .setNodeId(nodeIds.getFirst())
-                    .addAllAdditionalNodeIds(nodeIds.subList(1, nodeIds.size()))
-                    .setDraining(isDraining);
+            draining.setNodeId(nodeIds.getFirst()).addAllAdditionalNodeIds(nodeIds.subList(1, nodeIds.size()));
             WireClient.of(client)
                     .callCatalog(
                             CatalogRequest.newBuilder().setSetDraining(draining).build(), REQUEST_TIMEOUT)

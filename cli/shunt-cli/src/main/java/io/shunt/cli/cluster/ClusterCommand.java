@@ -145,7 +145,10 @@ public final class ClusterCommand {
                     @Nullable
                     String quorum)
             throws IOException {
-        ClusterFile file = ClusterInitializer.initialize(path, quorum == null ? null : parseQuorums(quorum));
+        ClusterFile file = ClusterInitializer.initialize(
+                path,
+                quorum == null ? null : parseQuorums(quorum),
+                certificate -> getOut().println("Wrote the certificate " + certificate));
         getOut().printf(
                         "%s is valid: %d members in %d replica groups%n",
                         path,

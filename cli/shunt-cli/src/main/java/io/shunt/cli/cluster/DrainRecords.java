@@ -19,7 +19,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
- * Files that name the nodes that restart commands have drained, because the catalog cannot tell these drains from the operator's.
+ * Files that name the nodes that restart commands have drained, because before cluster version 7 the catalog cannot tell these drains from the operator's.
  * A command locks its file, so a file without a lock is that of a command that has ended without undoing its drain.
  */
 final class DrainRecords {
@@ -54,11 +54,12 @@ final class DrainRecords {
         return new LockedRecord(file, channel);
     }
 
-    /** Passes each record without a lock to {@code undoDrain}, and deletes it unless that throws. */
-    void undoAbandonedDrains(Consumer<List<String>> undoDrain) throws IOException {
+    /** Passes each record without a lock to {@code undoDrain}, and deletes it unless that throws. Returns whether a record has a lock. */
+    boolean undoAbandonedDrains(Consumer<List<String>> undoDrain) throws IOException {
         if (!Files.isDirectory(directory)) {
-            return;
+            return false;
         }
+        boolean hasLockedRecord = false;
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, filePrefix + "*.drains")) {
             for (Path file : files) {
                 try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
@@ -66,11 +67,16 @@ final class DrainRecords {
                         byte[] content = Channels.newInputStream(channel).readAllBytes();
                         undoDrain.accept(new String(content, UTF_8).lines().toList());
                         Files.delete(file);
+                    } else {
+                        hasLockedRecord = true;
                     }
-                } catch (NoSuchFileException | OverlappingFileLockException _) {
-                    // The record's command has just ended, or runs in this process.
+                } catch (OverlappingFileLockException _) {
+                    hasLockedRecord = true;
+                } catch (NoSuchFileException _) {
+                    // The record's command has just ended.
                 }
             }
         }
+        return hasLockedRecord;
     }
 }

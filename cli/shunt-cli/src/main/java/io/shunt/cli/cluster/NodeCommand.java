@@ -1,6 +1,7 @@
 package io.shunt.cli.cluster;
 
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ReplacementCheck;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +40,7 @@ import picocli.CommandLine.Spec;
         subcommands = {NodeStatusCommand.class, DecommissionCommand.class})
 public final class NodeCommand {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     @Spec
     private CommandSpec spec;
@@ -189,7 +192,7 @@ public final class NodeCommand {
             @Parameters(paramLabel = "NODE") String nodeId,
             @Mixin ConnectionOptions connection,
             @Option(names = "--undo", description = "Gives the node work again.") boolean undo)
-            throws IOException {
+            throws IOException, InterruptedException {
         var draining = SetDraining.newBuilder().setNodeId(nodeId).setDraining(!undo);
         changeMembers(
                 connection,
@@ -262,14 +265,26 @@ public final class NodeCommand {
     }
 
     private void changeMembers(ConnectionOptions connection, CatalogRequest.Builder request, String outcome)
-            throws IOException {
+            throws IOException, InterruptedException {
         try (ShuntClient client = connection.createClient()) {
-            long epoch = WireClient.of(client)
-                    .callCatalog(request.build(), TIMEOUT)
-                    .join()
-                    .getEpoch();
+            ToLongFunction<CatalogRequest> callCatalog = change ->
+                    WireClient.of(client).callCatalog(change, TIMEOUT).join().getEpoch();
+            var topology = new Topology(BatchRestart.readTopology(client));
+            CatalogRequest change = request.setBaseEpoch(topology.getEpoch()).build();
+            long epoch = changesReplicas(change, topology)
+                    ? new ReplicaChange(change, callCatalog, () -> StatusCommand.readStatus(client), RETRY_DELAY)
+                            .execute(spec.commandLine().getOut())
+                    : callCatalog.applyAsLong(change);
             spec.commandLine().getOut().println(outcome + " (topology epoch " + epoch + ")");
         }
+    }
+
+    private static boolean changesReplicas(CatalogRequest request, Topology topology) {
+        Member removed = topology.findMember(request.getRemoveMember());
+        return request.hasAddMember()
+                ? request.getAddMember().getRole() == NodeRole.CATALOG
+                        && topology.findMember(request.getAddMember().getId()) == null
+                : removed != null && removed.getRole() == NodeRole.CATALOG;
     }
 
     private static NodeRole parseRole(String nodeId) {

@@ -4,6 +4,7 @@ import io.shunt.cli.ConnectionOptions;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.FleetStatus;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeStatus;
@@ -110,10 +111,10 @@ final class RollingRestart {
                     "expected --max-unavailable from 0 to 100, --pause and --max-miss-increase of at least 0, and --timeout of at least 1");
         }
         try (ShuntClient client = connection.createClient()) {
-            var records = new DrainRecords(
-                    getStateDirectory(), BatchRestart.readTopology(client).getCatalogId());
-            if (!isDryRun) {
-                records.undoAbandonedDrains(ids -> undoDrain(client, ids));
+            ClusterState topology = BatchRestart.readTopology(client);
+            var records = new DrainRecords(getStateDirectory(), topology.getCatalogId());
+            if (!isDryRun && !records.undoAbandonedDrains(ids -> undoDrain(client, ids))) {
+                undoDrain(client, topology.getRestartDrainedNodeIdsList());
             }
             FleetStatus status = readCurrentStatus(client);
             goal.checkCluster(status);
@@ -147,11 +148,11 @@ final class RollingRestart {
                 .map(Member::getId)
                 .filter(recordedIds::contains)
                 .toList();
-        BatchRestart.setDraining(client, drainedIds, false);
+        BatchRestart.undoDrain(client, drainedIds);
         drainedIds.forEach(id -> getOut().println("Undid an interrupted command's drain of " + id));
     }
 
-    /** A command that was killed on another machine has left no record here. */
+    /** Before cluster version 7, a command that was killed on another machine has left no record of its drains. */
     private void printDrains(FleetStatus status) {
         status.getNodesList().stream()
                 .filter(node -> !isDryRun && node.getHealth() == NodeStatus.Health.DRAINING)

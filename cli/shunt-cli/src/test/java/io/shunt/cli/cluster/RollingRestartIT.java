@@ -8,6 +8,7 @@ import io.shunt.cli.TestCluster;
 import io.shunt.cli.query.StatusCommand;
 import io.shunt.launcher.ProcessFile;
 import io.shunt.node.config.ClusterSpec;
+import io.shunt.protocol.wire.SetDraining;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,10 +119,17 @@ class RollingRestartIT {
                 .createRecord(List.of("rule-0", "removed-0"))
                 .close();
         CLUSTER.run("node", "drain", "rule-0");
+        // The command of another machine has drained these, and the operator has then drained the second one too.
+        BatchRestart.setDraining(
+                CLUSTER.getClient(),
+                List.of("intake-0", "intake-1"),
+                SetDraining.newBuilder().setDraining(true).setIsForRestart(true));
+        CLUSTER.run("node", "drain", "intake-1");
 
         assertThat(CLUSTER.run("cluster", "upgrade", "--build=" + build).output())
-                .contains("drain of rule-0");
+                .contains("drain of rule-0", "drain of intake-0", "intake-1 stays drained");
 
+        CLUSTER.run("node", "drain", "intake-1", "--undo");
         TestCluster.waitUntilAsserted(
                 () -> assertThat(CLUSTER.run("status").output()).contains("10 ready"));
     }
