@@ -397,7 +397,19 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void restoreAfterTheLossOfEveryDiskReportsTheLostScansAndKeepsTheSettings() {
+    void catalogThatWasForcedWithoutRecordsStartsANewHistoryOnlyWithBaseVersionZero() {
+        cluster.witnessStoreById.clear();
+        loseCatalog(List.of("intake-0"));
+        cluster.forceRecovery(TestCluster.ADMIN);
+
+        cluster.assertRefused(TestCluster.createUpsert("own"), ErrorCode.NO_RULE_VERSION, "--base-version 0");
+
+        call(createRestore(RestoreOptions.newBuilder()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreAfterTheLossOfEveryDiskReportsTheLostScansAndKeepsTheSettings(boolean isRepeated) {
         call(ProposalFixture.createSetting("retention_s", "86400").toBuilder());
         call(ProposalFixture.createSetting("repair_after_s", "7").toBuilder());
         cluster.readyGroupIdsByNodeId.putAll(
@@ -406,6 +418,9 @@ class CatalogRecoveryTest {
         backup = readBackup();
         cluster.witnessStoreById.clear();
         loseCatalog(List.of());
+        if (isRepeated) {
+            loseCatalog(List.of());
+        }
 
         call(createRestore(RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT)));
 

@@ -145,9 +145,13 @@ class RecoverCommandTest {
         long lostAtMillis = topology.getState().getLineage().getStationsLostAtMillis();
         assertThatThrownBy(() -> topology.checkStationsKnown(Instant.EPOCH, lostAtMillis))
                 .hasMessageContaining("accept-loss");
-        topology.checkStationsKnown(Instant.ofEpochMilli(lostAtMillis), lostAtMillis);
+        Instant newestLostScanTime = Instant.ofEpochMilli(lostAtMillis).plus(Duration.ofMinutes(15));
+        assertThatThrownBy(() -> topology.checkStationsKnown(newestLostScanTime.minusMillis(1), lostAtMillis))
+                .hasMessageContaining("accept-loss");
+        topology.checkStationsKnown(newestLostScanTime, lostAtMillis);
         topology.checkStationsKnown(
-                Instant.EPOCH, lostAtMillis + topology.getState().getRetentionMillis() + 1);
+                Instant.EPOCH,
+                newestLostScanTime.toEpochMilli() + topology.getState().getRetentionMillis() + 1);
         cluster.callSuccessfully(CatalogRequest.newBuilder().setAcceptLoss(true).build());
         pinTopology().checkStationsKnown(Instant.EPOCH, lostAtMillis);
         assertThat(pinTopology().getLastLossMillis()).isEqualTo(lostAtMillis);

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable {@link ClusterState} with indexes for lookup. */
 public final class Topology {
+    /** How far a stored scan's {@code scanned_at} may be ahead of the present. */
+    public static final long MAX_SCAN_LEAD_MILLIS = 15 * 60_000;
+
     /** The syntax of node ids and scorer names, which become file names, certificate subjects and metric labels. */
     public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
@@ -202,13 +205,14 @@ public final class Topology {
     /** Throws if a forced recovery of the catalog may have lost a station that has retained scans from {@code from} on. */
     public void checkStationsKnown(Instant from, long nowMillis) {
         long lostAtMillis = state.getLineage().getStationsLostAtMillis();
+        Instant newestLostScanTime = Instant.ofEpochMilli(lostAtMillis + MAX_SCAN_LEAD_MILLIS);
         if (lostAtMillis > 0
-                && nowMillis - state.getRetentionMillis() <= lostAtMillis
-                && from.isBefore(Instant.ofEpochMilli(lostAtMillis))) {
+                && nowMillis - state.getRetentionMillis() <= newestLostScanTime.toEpochMilli()
+                && from.isBefore(newestLostScanTime)) {
             throw new ShuntException(
                     ErrorCode.INPUT_UNAVAILABLE,
-                    "from=%s precedes the recovery of the catalog at %s, which may have lost stations; to accept that, run: shunt catalog accept-loss"
-                            .formatted(from, Instant.ofEpochMilli(lostAtMillis)));
+                    "from=%s, and the recovery of the catalog at %s may have lost stations with scans up to %s; to accept that, run: shunt catalog accept-loss"
+                            .formatted(from, Instant.ofEpochMilli(lostAtMillis), newestLostScanTime));
         }
     }
 }

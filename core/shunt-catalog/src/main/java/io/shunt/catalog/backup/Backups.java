@@ -329,10 +329,11 @@ public final class Backups {
         if (lineage.getAwaitsRestore()) {
             RetentionIncreases.markUnconfirmed(topology);
         }
-        // Without any record, either every disk is new, or one may have the scans of a station that followed the
+        // Without a record of the backup's catalog, either every disk is new, or one may have the scans of a station
+        // that followed the
         // backup.
-        boolean mayLackScans =
-                lineage.getAwaitsRestore() || (lineage.getHighestEpoch() == 0 && backup.getStartedGroupIdsCount() > 0);
+        boolean hasRecord = Lineages.getOriginalCatalogId(current) == Lineages.getOriginalCatalogId(backup);
+        boolean mayLackScans = lineage.getAwaitsRestore() || (!hasRecord && backup.getStartedGroupIdsCount() > 0);
         // The cluster file may only be out of date, and an omitted station may still have scans.
         if (mayLackScans || retiresStations(current, backup)) {
             topology.getLineageBuilder().setStationsLostAtMillis(wallTimeMillis);

@@ -176,7 +176,7 @@ public final class RuleChanges {
 
     /** The sender of every change expects some of the lost rules to stay: even a whole file keeps those of the sources. */
     private static void checkRulesNotLost(CatalogState state, long baseVersion) {
-        if (baseVersion == 0 && state.topology().getLineage().getHighestVersion() > 0) {
+        if (baseVersion == 0 && Lineages.mayHaveLostVersions(state.topology())) {
             throw new ShuntException(
                     ErrorCode.NO_RULE_VERSION,
                     "the catalog has lost its rules, so this change would become the whole catalog; restore a backup first, or start a new history with base_version=0 (--base-version 0)");

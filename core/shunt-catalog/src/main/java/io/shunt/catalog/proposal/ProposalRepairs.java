@@ -56,8 +56,7 @@ public final class ProposalRepairs {
                 .orElse(null);
         if (stored == null) {
             // A restore may still bring it back.
-            boolean awaitsRules =
-                    state.headVersion() == 0 && state.topology().getLineage().getHighestVersion() > 0;
+            boolean awaitsRules = state.headVersion() == 0 && Lineages.mayHaveLostVersions(state.topology());
             return recorded == null || awaitsRules
                     ? null
                     : markConflicted(

@@ -150,6 +150,11 @@ public final class Lineages {
         return wallTimeMillis > knownNumber ? wallTimeMillis : knownNumber + random.nextLong(MAX_RANDOM_JUMP);
     }
 
+    /** Returns whether a predecessor of the catalog had versions, or may have had some that no record shows, as after a forced recovery. */
+    public static boolean mayHaveLostVersions(ClusterState topology) {
+        return topology.getLineage().getVersionFloor() > 0;
+    }
+
     public static VersionInfo.Builder createNextVersionInfo(long headVersion, ClusterState topology) {
         long skippedCount = Math.max(0, topology.getLineage().getVersionFloor() - headVersion);
         return VersionInfo.newBuilder()

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetentionWindow {
     /** How far {@code scanned_at} may be ahead of the present. A later scan would pin its segment for too long. */
-    public static final long MAX_FUTURE_MILLIS = 15 * 60_000;
+    public static final long MAX_FUTURE_MILLIS = Topology.MAX_SCAN_LEAD_MILLIS;
 
     private final EventLoop loop;
     private final long startOffsetMillis;
