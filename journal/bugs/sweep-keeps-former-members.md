@@ -15,3 +15,6 @@ Seed 290003115, in which a coordinator kept work after the last query, passes wi
 
 **The seed, traced later.** It failed again on an intermediate build. It runs the `static` baseline, which never probes or repeats a silent read. One copy of a recall job's step waited for such a read,
 and was still running after its root had answered from another copy, presumably because the cancellation was lost. Such a part ends at its deadline of 60 s. That is unrelated to this bug.
+
+`static` now probes a task that is quiet after 1 s, as `hedge` does, and repeats it if its node does not list it. Shorter queries are unchanged, and the baseline's benchmarks were not repeated.
+`SweepTest.staticBaselineRepeatsAReadThatTheNetworkHasLost` shows it. A part whose cancellation is lost still runs until it has finished, and is freed at its deadline.

@@ -1,5 +1,7 @@
 package io.shunt.baselines;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.query.SchedulingPolicy;
@@ -22,10 +24,20 @@ import java.util.function.Function;
 public final class BaselinePolicies implements SchedulingPolicy.Provider {
     private static final long UNLIMITED = 1_000_000;
 
+    /** Most queries end sooner and cancel their tasks, so probes do not become a baseline's failure detector. */
+    static final long MIN_PROBED_TASK_AGE_NANOS = SECONDS.toNanos(1);
+
     /** Sends work again that its node has refused or lost, as any RPC client would. */
     private static final ReplanRule RETRY = (task, _) -> task.getState() == TaskStatus.State.RUNNING
             ? null
             : new ReplanRule.Decision.Replace(Trigger.REJECTION, task.getNode() + " did not run the task");
+
+    /** Only a probe shows that the network has lost a task or its reply. A task that its node lists is never replaced. */
+    private static final ReplanRule DETECT_LOSS = (task, nowNanos) -> task.getState() == TaskStatus.State.RUNNING
+                    && task.getElapsedNanos(nowNanos) >= MIN_PROBED_TASK_AGE_NANOS
+                    && task.isQuiet(nowNanos)
+            ? new ReplanRule.Decision.Probe()
+            : null;
 
     @Override
     public Map<String, Function<Tuning, SchedulingPolicy>> getFactoriesByName() {
@@ -59,7 +71,8 @@ public final class BaselinePolicies implements SchedulingPolicy.Provider {
     }
 
     private static SchedulingPolicy createStatic(Tuning tuning) {
-        return new SchedulingPolicy(createEarlyBindingConfig(tuning), NodeRanking.EARLIEST_FINISH, List.of(RETRY));
+        return new SchedulingPolicy(
+                createEarlyBindingConfig(tuning), NodeRanking.EARLIEST_FINISH, List.of(RETRY, DETECT_LOSS));
     }
 
     private static SchedulingPolicy createHedge(Tuning tuning) {

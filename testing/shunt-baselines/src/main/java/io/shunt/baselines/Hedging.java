@@ -1,5 +1,6 @@
 package io.shunt.baselines;
 
+import static io.shunt.baselines.BaselinePolicies.MIN_PROBED_TASK_AGE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.query.cost.Lane;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hedging implements ReplanRule, NodeRanking {
     private static final long FIXED_COST_NANOS = MILLISECONDS.toNanos(2);
-    /** Most queries end sooner and cancel their tasks, so probes do not become this policy's failure detector. */
-    private static final long MIN_PROBED_TASK_AGE_NANOS = MILLISECONDS.toNanos(1_000);
-
     private static final double MAX_TOKEN_COUNT = 200;
     private static final double QUANTILE_STEP = 0.05;
     private static final double INITIAL_QUANTILE = 5;
