@@ -34,8 +34,14 @@ The tester's script named the stations in 48 of 48 sweeps.
 **Tried and undone.** `ExchangeSource` shortened a moved part's timeout by an eighth of the time since the first task. That test passed, and the tester's script named the stations in 48 of 48 sweeps.
 But random-fault seed 9394 then [shed a feasible sweep](feasible-sweeps-shed.md), also when only late moves were shortened.
 
-**Open.** With one coordinator no part moves, and 1 of 6 such sweeps of 150 ms got 504, and none of 18 longer ones. `SweepTest.unmovedPartFailsEarlyIfItsReplicasAreSilent` is the expected failure.
-Failing every part early was tried and undone: seed 8029 then missed a lookback sweep after its faults had ended, at a join load of 0.84. That sweep waited for scoring, not for replicas; it was not traced further.
+## An unmoved part failed too late
+
+With one coordinator no part moves, and 1 of 6 such sweeps of 150 ms got 504. Every part now fails early if silent replicas leave it without a quorum, so the distinction is gone.
+That had once been undone because seed 8029 then missed a lookback sweep at a join load of 0.84. That sweep waited for scoring, not for replicas, so it was [a miss of another kind](feasible-sweeps-shed.md) under a changed timing.
+
+**Cost.** No part waits for replicas that return in the last ninth of the deadline, at most 250 ms.
+
+**Test.** `SweepTest.unmovedPartFailsEarlyIfItsReplicasAreSilent`.
 
 ## Superseded results (L15)
 

@@ -20,7 +20,6 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.protocol.wire.Task;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,7 +158,6 @@ class SweepTest {
         assertExactResult(cluster.await(requestId), scans, 1);
     }
 
-    /** Known issue. See journal/bugs/partitioned-coordinator-sweeps.md. */
     @Test
     void unmovedPartFailsEarlyIfItsReplicasAreSilent() {
         List.of("intake-0", "intake-1", "intake-2")
@@ -168,7 +167,18 @@ class SweepTest {
         assertThat(cluster.await(cluster.sweep(150)).getFailure().getCode()).isEqualTo("INPUT_UNAVAILABLE");
 
         double elapsedMillis = (cluster.scheduler.nanoTime() - startNanos) / 1e6;
-        KnownIssue.expectFailure("less than", () -> assertThat(elapsedMillis).isLessThan(0.95 * 150));
+        assertThat(elapsedMillis).isLessThan(0.95 * 150);
+    }
+
+    @Test
+    void staticBaselineRepeatsAReadThatTheNetworkHasLost() {
+        TestCluster baseline = TestCluster.createWarm("static", Map.of());
+        baseline.storeEverywhere(createScans(20));
+        var readCount = new AtomicInteger();
+        baseline.network.drop(
+                (_, _, envelope) -> envelope.getExecution().getTask().hasRange() && readCount.incrementAndGet() == 1);
+
+        assertExactResult(baseline.await(baseline.sweep(5_000)), createScans(20), 1);
     }
 
     @Test

@@ -89,10 +89,6 @@ public final class QueryDeadlines {
         return config.getMaxBatchNanos(timeoutNanos);
     }
 
-    public boolean isMovedPart() {
-        return previousWaitNanos > 0;
-    }
-
     /** Returns whether reads that began at {@code startNanos} must fail now if they lack a quorum. */
     public boolean isFailureDue(long startNanos, long nowNanos) {
         return config.isFailureDue(startNanos - previousWaitNanos, earliestNanos, nowNanos);

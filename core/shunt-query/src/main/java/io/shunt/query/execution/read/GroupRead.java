@@ -114,8 +114,7 @@ final class GroupRead {
      * before the deadline, or the caller's own timer would hide the cause.
      */
     void continueReads(long nowNanos) {
-        if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos)
-                && (hasTooManyFailures() || (pipeline.getDeadlines().isMovedPart() && hasTooFewResponsiveReplicas()))) {
+        if (pipeline.getDeadlines().isFailureDue(startNanos, nowNanos) && hasTooFewResponsiveReplicas()) {
             throw Failures.toException(describeFailure());
         }
         for (Replica replica : replicas) {
