@@ -13,6 +13,6 @@ With the fix, the tester's script answered 2 of 2 sweeps, in 6.9 and 5.5 s besid
 
 **Cost.** If the bounds overlap, both tasks run until one finishes. That work was not measured.
 
-**Limit.** Run time stands in for progress, which a part does not report. A home that is cut off only from the root computes on, but counts as paused, so its task can still be cancelled in favour of a copy that is behind.
+**Limit.** Run time stands in for progress, so a home that was cut off only from the root counted as paused. That was [fixed later](raced-parts.md).
 
 **Tests.** `SweepRootTest.keepsTheCopyThatIsAheadOfAResumedHome` and `keepsTheProgressOfAHomeThatIsAheadOfItsCopyAcrossTwoPauses`.

@@ -3,6 +3,7 @@ package io.shunt.coordinator;
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import com.google.protobuf.ByteString;
 import io.shunt.protocol.Topology;
@@ -11,6 +12,7 @@ import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.PartQuery;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
@@ -95,6 +97,26 @@ class PartTest {
         assertExactResult(secondRoot.awaitResponse(), laterScans, 1);
         assertExactResult(firstRoot.awaitResponse(), laterScans, 1);
         assertThat(countJoinedRows()).isEqualTo(laterScans.size());
+    }
+
+    @Test
+    void reportsTheProgressOfALongPartToAProbe() {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().pause());
+        cluster.scheduler.runFor(Duration.ofMillis(300));
+        List<Long> progress = new ArrayList<>();
+        cluster.network.observe((_, _, envelope) -> progress.addAll(
+                envelope.getExecution().getProbeReply().getProgressByTaskIdMap().values()));
+
+        Envelope probe = Envelope.newBuilder()
+                .setExecution(ExecutionMessage.newBuilder().setProbe(1))
+                .build();
+        firstRoot
+                .node
+                .getLoop()
+                .execute(() -> firstRoot.node.getPeer("coordinator-0").send(probe));
+        cluster.scheduler.runFor(Duration.ofMillis(5));
+
+        assertThat(progress).singleElement(LONG).isBetween((long) scans.size(), 2L * scans.size());
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ProbeReply;
+import io.shunt.protocol.wire.Progress;
 import io.shunt.protocol.wire.RecallQuery;
 import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
@@ -27,6 +28,7 @@ import io.shunt.protocol.wire.WorkerLoad;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +46,10 @@ class SweepRootTest {
     private TestCluster cluster = createCluster("adaptive");
     private final List<Part> parts = new ArrayList<>();
     private final Set<Long> cancelledIds = new HashSet<>();
+    private final Map<Long, Long> progressByTaskId = new HashMap<>();
     private long requestId;
     private boolean reportsDraining;
+    private int unlistedPartIndex = Integer.MAX_VALUE;
 
     private record Part(SimulatedNode node, Peer root, Request request) {
         void sendResponse(Response.Builder response) {
@@ -60,6 +64,10 @@ class SweepRootTest {
 
         void sendResult(ResultSummary.Builder result) {
             sendResponse(Response.newBuilder().setResult(result));
+        }
+
+        void sendProgress(Progress.Builder progress) {
+            sendMessage(ClientMessage.newBuilder().setProgress(progress.setRequestId(request.getId())));
         }
 
         void sendResult() {
@@ -131,8 +139,11 @@ class SweepRootTest {
                 } else if (envelope.getExecution().hasProbe()) {
                     ProbeReply.Builder reply = ProbeReply.newBuilder()
                             .setProbe(envelope.getExecution().getProbe())
+                            .putAllProgressByTaskId(progressByTaskId)
                             .setLoad(WorkerLoad.newBuilder().setDraining(reportsDraining));
-                    parts.forEach(part -> reply.addTaskIds(part.request().getId()));
+                    parts.stream()
+                            .limit(unlistedPartIndex)
+                            .forEach(part -> reply.addTaskIds(part.request().getId()));
                     sender.send(Envelope.newBuilder()
                             .setExecution(ExecutionMessage.newBuilder().setProbeReply(reply))
                             .build());
@@ -228,6 +239,101 @@ class SweepRootTest {
         assertThat(parts).hasSize(4);
         parts.subList(isRaced ? 3 : 1, 4).forEach(Part::sendResult);
         awaitWholeResult();
+    }
+
+    /** To the root, a home that is cut off from it alone looks paused. */
+    @Test
+    void keepsAHomeThatReportsMoreProgressThanItsCopyAfterASilence() {
+        startSweepWithTimeout(4_000);
+        Part original = parts.getFirst();
+        original.node().getLoop().pause();
+        runMillis(800);
+        progressByTaskId.put(original.request().getId(), 900L);
+        progressByTaskId.put(parts.get(3).request().getId(), 100L);
+        original.node().getLoop().resume();
+        runMillis(1_000);
+
+        assertThat(cancelledIds).doesNotContain(original.request().getId());
+        parts.subList(0, 3).forEach(Part::sendResult);
+        awaitWholeResult();
+    }
+
+    @Test
+    void movesARacedPartThatLacksReplicasAfterItsCopyHasFailed() {
+        Part original = racePart();
+        parts.getLast().sendResponse(Response.newBuilder().setFailure(Failures.create(ErrorCode.OVERLOADED, "")));
+        runMillis(10);
+
+        original.sendProgress(Progress.newBuilder().setLacksReplicas(true));
+        runMillis(10);
+
+        assertThat(parts).hasSize(5);
+        assertThat(parts.getLast().node()).isNotEqualTo(original.node());
+    }
+
+    @Test
+    void rebasesARacedPartThatLacksItsRuleVersion() {
+        Part original = racePart();
+        parts.getLast().sendResponse(Response.newBuilder().setFailure(Failures.create(ErrorCode.OVERLOADED, "")));
+        cluster.activeVersion = 2;
+
+        original.sendProgress(Progress.newBuilder().setLacksRuleVersion(true));
+        runMillis(600);
+
+        assertThat(parts.getLast().request().getPart().getRuleVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void releasesARacedPartThatFinishesSecond() {
+        parts.getFirst().node().getLoop().pause();
+        runMillis(700);
+        parts.getFirst().node().getLoop().resume();
+        runMillis(5);
+        List<Part> copies = List.of(parts.get(0), parts.get(3));
+        copies.forEach(Part::sendResult);
+        runMillis(5);
+        parts.subList(1, 3).forEach(Part::sendResult);
+        awaitWholeResult();
+        runMillis(600);
+
+        assertThat(copies).allMatch(part -> cancelledIds.contains(part.request().getId()));
+    }
+
+    /** Returns the first task of a part whose copy is the last of {@link #parts}. */
+    private Part racePart() {
+        startSweepWithTimeout(4_000);
+        Part original = parts.getFirst();
+        original.node().getLoop().pause();
+        parts.subList(1, 3).forEach(Part::sendResult);
+        for (int count = 0; count < 400 && parts.size() < 4; count++) {
+            runMillis(1);
+        }
+        original.node().getLoop().resume();
+        runMillis(10);
+        assertThat(parts).hasSize(4);
+        return original;
+    }
+
+    @Test
+    void cancelsARebasedPartOnlyOnceItsLargeRequestHasArrived() {
+        parts.forEach(Part::sendResult);
+        awaitWholeResult();
+        parts.clear();
+        var recall = RecallQuery.newBuilder().setSinceVersion(1).setProposal(ByteString.copyFrom(new byte[200_000]));
+        cluster.submit(Request.newBuilder().setSweep(TestCluster.createSweep().setRecall(recall)), 4_000);
+        runMillis(20);
+        Part original = parts.getFirst();
+        // A coordinator neither lists nor reports a request that it is still parsing.
+        unlistedPartIndex = 3;
+        cluster.activeVersion = 2;
+        parts.getLast().sendResult(parts.getLast().createResult().setRuleVersion(2));
+        runMillis(100);
+
+        assertThat(parts).hasSize(6);
+        assertThat(cancelledIds).doesNotContain(original.request().getId());
+        unlistedPartIndex = Integer.MAX_VALUE;
+        runMillis(300);
+        assertThat(cancelledIds).contains(original.request().getId());
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.query.admission.ScreenDelayMeter;
 import io.shunt.query.cost.SchedulerConfig;
 import io.shunt.query.execution.pipeline.Row;
+import io.shunt.query.execution.pipeline.RowLedger;
 import io.shunt.query.execution.pipeline.RowPipeline;
 import io.shunt.query.execution.result.Aggregation;
 import io.shunt.query.execution.result.DecisionRecorder;
@@ -171,11 +172,20 @@ public final class QueryTracker {
     /** Tells a root which of its parts are running here. */
     public void answerProbe(Peer root, long probe, CoordinatorStatus status) {
         ProbeReply.Builder reply = ProbeReply.newBuilder().setProbe(probe).setLoad(PartTask.toNodeLoad(status));
-        for (ClientRequest.Key key : queryByKey.keySet()) {
+        queryByKey.forEach((key, query) -> {
             if (key.client().equals(root)) {
                 reply.addTaskIds(key.requestId());
+                RowPipeline pipeline = query.nanoTime() - query.request.arrivalNanos() > config.memoryNanos
+                        ? query.findPipeline()
+                        : null;
+                if (pipeline != null && !pipeline.isClosed()) {
+                    RowLedger ledger = pipeline.getLedger();
+                    reply.putProgressByTaskId(
+                            key.requestId(),
+                            query.getReadRowCount() + ledger.getRows().size() - ledger.getUnfinishedCount());
+                }
             }
-        }
+        });
         root.send(Envelope.newBuilder()
                 .setExecution(ExecutionMessage.newBuilder().setProbeReply(reply))
                 .build());

@@ -67,6 +67,11 @@ final class ExchangeSource {
         startTask(node != null ? node : selectCoordinator(nowNanos), nowNanos);
     }
 
+    /** Keeps the computation of {@code previous}, which is about to be released, until this source has attached to it. */
+    void takeOver(ExchangeSource previous) {
+        previous.tasks.forEach(tasks.getLast()::addPredecessor);
+    }
+
     private NodeModel selectCoordinator(long nowNanos) {
         return router.selectCoordinator(part, tasks, nowNanos);
     }
@@ -139,7 +144,7 @@ final class ExchangeSource {
     void onReplicasUnreachable(PartTask task, String peerName, long nowNanos) {
         task.lackedReplicas = true;
         long slackNanos = task.getSlackNanos(nowNanos);
-        if (isObsolete() || !task.equals(tasks.getLast()) || slackNanos < sweep.request.getTimeoutNanos() / 4) {
+        if (isObsolete() || hasRunningSuccessor(task) || slackNanos < sweep.request.getTimeoutNanos() / 4) {
             return;
         }
         NodeModel node = selectCoordinator(nowNanos);
@@ -152,6 +157,11 @@ final class ExchangeSource {
         if (node.isUsable() && !task.runsOnMachineOf(node)) {
             movePart(task, node, Trigger.HEALTH, "cannot reach the " + peerName, nowNanos);
         }
+    }
+
+    private boolean hasRunningSuccessor(PartTask task) {
+        return tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream()
+                .anyMatch(later -> later.getState() == TaskStatus.State.RUNNING);
     }
 
     private void movePart(PartTask task, NodeModel node, Trigger trigger, String reason, long nowNanos) {
@@ -175,6 +185,9 @@ final class ExchangeSource {
                 task.updateRunTime(nowNanos);
             } else if (!task.equals(winner)) {
                 task.discardResult();
+            }
+            if (task.hasArrived()) {
+                task.cancelPredecessors();
             }
             // A lost task may still run. Its replacement has attached to the part by now, if they share a coordinator.
             if (task.getState() == TaskStatus.State.LOST
@@ -202,7 +215,7 @@ final class ExchangeSource {
 
     /**
      * Cancels the one of two tasks of a long part that is behind, once the replaced one's coordinator has recovered. Both
-     * continue if their run times are too close to tell. A short part keeps both, because a delayed coordinator also seems to
+     * continue if their run times are too close to tell, or their reported progress disagrees. A short part keeps both, because a delayed coordinator also seems to
      * recover with each of its late replies.
      */
     private void cancelSurplusTask(long nowNanos) {
@@ -221,12 +234,17 @@ final class ExchangeSource {
         }
         if (copy.getNode().equals(original.getNode())) {
             // Both tasks are attached to one computation.
+            copy.addPredecessor(original);
             original.tracker.cancelTask(original, nowNanos);
-        } else if (original.runTime.isAheadOf(copy.runTime)) {
+        } else if (original.runTime.isAheadOf(copy.runTime) && original.progress >= copy.progress) {
             copy.tracker.cancelTask(copy, nowNanos);
             startTask(original.getNode(), nowNanos);
+            tasks.getLast().addPredecessor(original);
             original.tracker.cancelTask(original, nowNanos);
         } else if (copy.runTime.isAheadOf(original.runTime)
+                // A home that was only cut off from the root has continued.
+                && original.runTime.isReportedSinceSilence()
+                && copy.progress >= original.progress
                 && !copy.getNode().isFailed()
                 // A home that has the rows in its cache finishes within this time.
                 && original.runTime.getMinNanos() > memoryNanos) {
@@ -260,6 +278,9 @@ final class ExchangeSource {
             statistics.recordResult(task.getElapsedNanos(nowNanos), task.getOwnStallNanos(), task.history.rowCount);
             task.history.committedRowCount = task.history.rowCount;
             sweep.runStep(sweep::onPartResult);
+        } else {
+            // Its coordinator would keep the rows until the deadline.
+            task.sendCancellation();
         }
     }
 
@@ -302,6 +323,7 @@ final class ExchangeSource {
                 task.sendCancellation();
             }
             task.tracker.cancelTask(task, nowNanos);
+            task.cancelPredecessors();
         }
         if (winner != null && (!sweep.isEnded() || getDeadlineNanos() - nowNanos > SweepExecution.SHORT_SWEEP_NANOS)) {
             winner.sendCancellation();
@@ -312,9 +334,12 @@ final class ExchangeSource {
         }
     }
 
-    /** Returns whether the part cannot finish under its rule version. */
+    /** Returns whether a task of the part cannot finish under its rule version. Any of a raced part's may be the one that is ahead. */
     boolean lacksRuleVersion() {
-        return winner == null && tasks.getLast().lacksRuleVersion;
+        return winner == null
+                && tasks.stream()
+                        .anyMatch(task -> task.lacksRuleVersion
+                                && (task.getState() == TaskStatus.State.RUNNING || task.equals(tasks.getLast())));
     }
 
     boolean isSweepShed() {

@@ -22,6 +22,8 @@ import io.shunt.query.execution.trace.PlanHistory;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.replan.Revision;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The request for a part of a sweep, to one coordinator. */
@@ -43,10 +45,23 @@ public final class PartTask extends RemoteTask {
 
     long readRowCount;
 
+    /** The rows that the coordinator had read, plus those that it had finished, at its last probe reply. */
+    long progress;
+
     private final ExchangeSource source;
     private long receivedBytes;
     private long parseTimeoutNanos;
-    private boolean hasSentCancellation;
+    private Cancellation cancellation = Cancellation.UNSENT;
+
+    /** The tasks whose computation this one continues, and whose cancellation waits until its request has arrived. */
+    private final List<PartTask> predecessors = new ArrayList<>(0);
+
+    private enum Cancellation {
+        UNSENT,
+        /** It could overtake a successor's request, and end the computation to which that attaches. */
+        DEFERRED,
+        SENT
+    }
 
     PartTask(
             TaskTracker tracker,
@@ -106,6 +121,33 @@ public final class PartTask extends RemoteTask {
         } else if (message.getProgress().getLacksCatalog()) {
             source.onReplicasUnreachable(this, "catalog", nowNanos);
         }
+    }
+
+    public void recordProgress(long newProgress) {
+        progress = newProgress;
+    }
+
+    /** Returns whether no later message can overtake the request. A large one is parsed in the background. */
+    boolean hasArrived() {
+        return parseTimeoutNanos == 0 || wasReported() || getState() != State.RUNNING;
+    }
+
+    /** Defers the cancellation of {@code earlier} until {@link #cancelPredecessors}, if that could overtake this task's request. */
+    void addPredecessor(PartTask earlier) {
+        if (!hasArrived() && earlier.getNode().equals(getNode()) && earlier.cancellation == Cancellation.UNSENT) {
+            earlier.cancellation = Cancellation.DEFERRED;
+            predecessors.add(earlier);
+            predecessors.addAll(earlier.predecessors);
+            earlier.predecessors.clear();
+        }
+    }
+
+    void cancelPredecessors() {
+        for (PartTask earlier : predecessors) {
+            earlier.cancellation = Cancellation.UNSENT;
+            earlier.sendCancellation();
+        }
+        predecessors.clear();
     }
 
     void updateRunTime(long nowNanos) {
@@ -196,10 +238,10 @@ public final class PartTask extends RemoteTask {
 
     @Override
     protected void sendCancellation() {
-        if (hasSentCancellation) {
+        if (cancellation != Cancellation.UNSENT) {
             return;
         }
-        hasSentCancellation = true;
+        cancellation = Cancellation.SENT;
         tracker.getHealth()
                 .send(
                         getNode(),

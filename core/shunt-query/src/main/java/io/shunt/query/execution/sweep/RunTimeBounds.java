@@ -11,6 +11,7 @@ final class RunTimeBounds {
     private long confirmedNanos;
 
     private long updatedAtNanos;
+    private boolean isReportedSinceSilence = true;
 
     RunTimeBounds(long startNanos) {
         updatedAtNanos = startNanos;
@@ -20,8 +21,10 @@ final class RunTimeBounds {
     void update(boolean isSuspect, long reportedAtNanos, long nowNanos) {
         if (isSuspect) {
             minNanos = confirmedNanos;
+            isReportedSinceSilence = false;
         } else {
             if (reportedAtNanos >= updatedAtNanos) {
+                isReportedSinceSilence = true;
                 confirmedNanos = minNanos + reportedAtNanos - updatedAtNanos;
             }
             minNanos += nowNanos - updatedAtNanos;
@@ -39,6 +42,10 @@ final class RunTimeBounds {
 
     boolean isAheadOf(RunTimeBounds other) {
         return minNanos >= other.maxNanos;
+    }
+
+    boolean isReportedSinceSilence() {
+        return isReportedSinceSilence;
     }
 
     long getMinNanos() {

@@ -227,6 +227,9 @@ public final class SweepExecution extends QueryExecution {
             sources.add(new ExchangeSource(
                     this, router, history, statistics, part, createPartRequest(part, plan.getSnapshot())));
             sources.getLast().start(previousCoordinator, nowNanos);
+            if (previousSources.size() == parts.size()) {
+                sources.getLast().takeOver(previousSources.get(sources.size() - 1));
+            }
         }
         previousSources.forEach(source -> source.release(nowNanos));
     }

@@ -205,6 +205,9 @@ public final class TaskTracker {
         for (RemoteTask task : listTasksOn(node)) {
             if (reply.getTaskIdsList().contains(task.id)) {
                 task.recordReport(nowNanos);
+                if (task instanceof PartTask part) {
+                    part.recordProgress(reply.getProgressByTaskIdOrDefault(task.id, 0));
+                }
             } else if (task.precedesProbe(reply.getProbe()) && task.getState() == TaskStatus.State.RUNNING) {
                 endTask(task, TaskStatus.State.LOST, nowNanos);
             }
