@@ -4,7 +4,7 @@
 
 **Cause.** Each input equals a valid one with another meaning.
 
-**Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. Three cases stay open:
+**Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. From matching version 6, each side of the party `Velmatek, Quorvane` also matches as a whole name. These are not refused:
 
 | Input | Why it is not refused |
 | --- | --- |

@@ -48,6 +48,11 @@ final class Addressing {
         return addressees;
     }
 
+    /** Returns whether {@code phrase} is one suffix or position. */
+    static boolean isSuffix(String phrase) {
+        return SUFFIX_TRIE.hasEntry(phrase);
+    }
+
     private static void addSection(NormalizedText field, int start, int end, List<NormalizedText> addressees) {
         if (start < end) {
             NormalizedText section = field.copyRange(start, end);

@@ -73,6 +73,13 @@ record Bounds(long minWeightG, long maxWeightG, long minValueCents, long maxValu
         return scorerIndex;
     }
 
+    /** Returns bounds that do not hold for the lowest score, which stands for one that the row lacks. */
+    Bounds excludeAbsentScore() {
+        return minScore == Integer.MIN_VALUE
+                ? new Bounds(minWeightG, maxWeightG, minValueCents, maxValueCents, scorerIndex, minScore + 1)
+                : this;
+    }
+
     /** Reads what {@link #writeTo} wrote at {@code offset}. */
     static Bounds readFrom(LongList words, int offset) {
         long score = words.get(offset + 4);

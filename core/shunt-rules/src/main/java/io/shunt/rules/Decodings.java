@@ -167,6 +167,9 @@ final class Decodings {
         for (int markCount = 1; markCount <= MAX_MARKS_PER_LETTER; markCount++) {
             addLostLetters(text, lostRuns, markCount, version, patterns);
         }
+        if (version.isAtLeast(MatchingVersion.V6)) {
+            LostBytes.addPatterns(marked, patterns, steps);
+        }
         return patterns;
     }
 

@@ -28,10 +28,16 @@ final class DerivedNames {
     private static final Pattern ARTICLE = Pattern.compile("(?i)^\\h*the\\h|,\\h*the\\h*\\z");
     private static final Pattern COMMA = Pattern.compile("[,，]");
 
+    private static final int MIN_SEPARATE_NAME_LENGTH = 5;
+
     private DerivedNames() {}
 
     /** {@code name} is an item or one of its parts. */
-    static void forEachName(String name, BiConsumer<String, NameScope> action) {
+    static void forEachName(String name, MatchingVersion version, BiConsumer<String, NameScope> action) {
+        if (version.isAtLeast(MatchingVersion.V6)) {
+            addWithoutInitials(name, action);
+            listCommaSeparatedNames(name).forEach(section -> action.accept(section, NameScope.WHOLE_NAME));
+        }
         boolean mayHaveAliases = mayHaveAliasMarker(name);
         if (mayHaveAliases || mayHaveAside(name) || mayHaveArticle(name)) {
             Stream.of(mayHaveAliases ? ALIAS_MARKER.split(name, -1) : new String[] {name})
@@ -49,6 +55,62 @@ final class DerivedNames {
                 .filter(fragment ->
                         !fragment.equals(name) && ItemParts.isName(fragment) && !ItemParts.isCountry(fragment))
                 .forEach(fragment -> action.accept(fragment, NameScope.WHOLE_NAME));
+    }
+
+    /** The initials of a legal form, as in "S. de R.L.", belong to no person. */
+    private static void addWithoutInitials(String name, BiConsumer<String, NameScope> action) {
+        String shortened = MiddleInitials.removeInitials(name);
+        if (shortened.length() < name.length()
+                && ItemParts.isName(shortened)
+                && countFormLetters(shortened) == countFormLetters(name)) {
+            boolean isSpecific = ItemParts.hasSeveralWords(shortened) && !hasOnlyCommonWords(getCore(shortened));
+            action.accept(shortened, isSpecific ? NameScope.TOKENS : NameScope.WHOLE_NAME);
+        }
+    }
+
+    /** "Velmatek, Quorvane" may be two names, whereas the case of "TARVELLI, Osvin" shows one. */
+    private static List<String> listCommaSeparatedNames(String name) {
+        if (!ItemParts.containsAny(name, ",，")) {
+            return List.of();
+        }
+        String[] sections = COMMA.split(name, -1);
+        if (sections.length == 2 && !hasLowerCase(sections[0]) && hasLowerCase(sections[1])) {
+            return List.of();
+        }
+        List<String> names = Stream.of(sections)
+                .map(String::strip)
+                .filter(DerivedNames::mayBeSeparateName)
+                .toList();
+        return names.size() > 1 ? names : List.of();
+    }
+
+    private static boolean hasLowerCase(String text) {
+        return text.codePoints().anyMatch(Character::isLowerCase);
+    }
+
+    private static boolean mayBeSeparateName(String section) {
+        String core = getCore(section);
+        return NormalizedText.countLetters(core, 0, core.length()) >= MIN_SEPARATE_NAME_LENGTH
+                && ItemParts.isName(section)
+                && !LegalForms.hasOnlyForms(section)
+                && !ItemParts.isCountry(section)
+                && !hasOnlyCommonWords(core)
+                && !Addressing.isSuffix(core);
+    }
+
+    /** Returns whether each word of {@code phrase} is an organization word or in a word group. */
+    static boolean hasOnlyCommonWords(String phrase) {
+        return Stream.of(phrase.split(" ", -1))
+                .allMatch(word -> PersonalNames.ORGANIZATION_WORDS.contains(word) || WordVariants.isCommonWord(word));
+    }
+
+    private static String getCore(String name) {
+        return LegalForms.ALL.getCore(ItemParts.getPlainReading(name));
+    }
+
+    private static int countFormLetters(String name) {
+        String core = getCore(name);
+        return ItemParts.getPlainReading(name).countLetters(0) - NormalizedText.countLetters(core, 0, core.length());
     }
 
     /** The tests of this kind spare most names the patterns, which would take most of the time to index them. */

@@ -13,9 +13,13 @@ import java.util.stream.Stream;
  * which a change of case makes ordinary words valid UTF-8.
  */
 final class ExactEncodings {
-    private static final List<Charset> CHARSETS = Stream.of(
-                    "windows-31j", "EUC-JP", "GBK", "Big5", "x-windows-949", "x-windows-874", "ISO-8859-5", "IBM855")
+    static final List<Charset> MULTI_BYTE_CHARSETS = Stream.of("windows-31j", "EUC-JP", "GBK", "Big5", "x-windows-949")
             .map(Charset::forName)
+            .toList();
+
+    private static final List<Charset> CHARSETS = Stream.concat(
+                    MULTI_BYTE_CHARSETS.stream(),
+                    Stream.of("x-windows-874", "ISO-8859-5", "IBM855").map(Charset::forName))
             .toList();
 
     /** In each of them, a misdecoded letter has a character from here on. */

@@ -22,6 +22,9 @@ final class FieldText {
     /** The work of building a reading, and of the search for the keys of its phrases. */
     private static final int STEPS_PER_CHARACTER = 2;
 
+    /** No label has a longer name, and guessing it again without its initials would double the time of the costliest fields. */
+    private static final int MAX_GUESSED_SOURCE_LENGTH = 256;
+
     static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
 
     private static final NormalizedText[] NO_READINGS = {};
@@ -161,10 +164,12 @@ final class FieldText {
     /** The patterns that are not {@code isListed} form the lattice. */
     private Cache readText(String text, Predicate<Alternatives> isListed) {
         List<String> sources = listSources(text);
+        List<String> separated = listSeparatedForms(text);
         if (Decodings.isPlainAscii(text)) {
-            NormalizedText[] readings = sources.size() == 1
+            NormalizedText[] readings = sources.size() == 1 && separated.isEmpty()
                     ? addStrippedReadings(NormalizedText.createReadings(text))
-                    : readDecodings(sources);
+                    : readDecodings(
+                            Stream.concat(sources.stream(), separated.stream()).toList());
             return new Cache(readings, NO_READINGS, text.length());
         }
         boolean mayBeCut = kind == Terms.PARTY
@@ -174,7 +179,13 @@ final class FieldText {
         Decodings.Guesses cutGuesses =
                 mayBeCut ? Decodings.guessCutTexts(text, guesses, version, isListed, steps) : NO_GUESSES;
         for (String source : sources.subList(1, sources.size())) {
-            guesses = guesses.unite(Decodings.guessTexts(source, version, isListed, steps));
+            guesses = guesses.unite(
+                    text.length() <= MAX_GUESSED_SOURCE_LENGTH
+                            ? Decodings.guessTexts(source, version, isListed, steps)
+                            : new Decodings.Guesses(Set.of(source), List.of()));
+        }
+        if (!separated.isEmpty()) {
+            guesses = guesses.unite(new Decodings.Guesses(Set.copyOf(separated), List.of()));
         }
         var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
         if (!guesses.latticePatterns().isEmpty()
@@ -202,13 +213,14 @@ final class FieldText {
         return kind == Terms.PARTY && byteCount >= NameScope.getMinTruncatedFieldLength(version);
     }
 
-    boolean ignoresInitials() {
+    /** Returns whether the field is also read without initials, and with its joined legal forms separated. */
+    boolean hasNameSpellings() {
         return kind == Terms.PARTY && version.isAtLeast(MatchingVersion.V6);
     }
 
     /** Returns {@code text} and, if it has initials that the version ignores, the text and its unfolded form without them. */
     private List<String> listSources(String text) {
-        if (!ignoresInitials()) {
+        if (!hasNameSpellings()) {
             return List.of(text);
         }
         List<String> sources = new ArrayList<>(List.of(text));
@@ -218,6 +230,16 @@ final class FieldText {
             addWithoutInitials(unfolded, sources);
         }
         return sources;
+    }
+
+    /** Returns the unescaped text with its joined legal forms separated, if it has some. */
+    private List<String> listSeparatedForms(String text) {
+        if (!hasNameSpellings()) {
+            return List.of();
+        }
+        String unescaped = Escapes.unescape(text, steps);
+        String separated = JoinedForms.separateForms(unescaped);
+        return separated.length() > unescaped.length() ? List.of(separated) : List.of();
     }
 
     private void addWithoutInitials(String text, List<String> sources) {

@@ -27,8 +27,8 @@ enum NameScope {
     /** A label cuts a name to 30 or more characters, and may then lose a trailing space. */
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
 
-    /** From matching version 6, a field of this length counts as truncated if it ends inside a word of the name. */
-    private static final int MIN_CUT_WORD_FIELD_LENGTH = 20;
+    /** From matching version 6, a field of this length counts as truncated, unless its cut end is damaged. */
+    private static final int MIN_NARROW_FIELD_LENGTH = 20;
 
     /** A truncated field has at least this many letters and digits of the name. */
     static final int MIN_TRUNCATED_LETTER_COUNT = 16;
@@ -43,7 +43,7 @@ enum NameScope {
     }
 
     static int getMinTruncatedFieldLength(MatchingVersion version) {
-        return version.isAtLeast(MatchingVersion.V6) ? MIN_CUT_WORD_FIELD_LENGTH : MIN_TRUNCATED_FIELD_LENGTH;
+        return version.isAtLeast(MatchingVersion.V6) ? MIN_NARROW_FIELD_LENGTH : MIN_TRUNCATED_FIELD_LENGTH;
     }
 
     /** Returns the scope of a phrase that starts with {@code firstCharacter}. */
@@ -119,9 +119,7 @@ enum NameScope {
                         && field.containsStartOf(phrases, start, end)
                         && getLabelForms(version).findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
-                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT
-                                        && (fieldLength >= MIN_TRUNCATED_FIELD_LENGTH
-                                                || isInsideWord(phrases, start, end, field.countLetters(index))));
+                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);
         };
     }
 
@@ -136,11 +134,6 @@ enum NameScope {
 
     private static LegalForms getLabelForms(MatchingVersion version) {
         return version.isAtLeast(MatchingVersion.V6) ? LegalForms.WITH_FURTHER_TITLES : LegalForms.WITH_SALUTATIONS;
-    }
-
-    private static boolean isInsideWord(CharSequence phrases, int start, int end, int letterCount) {
-        int index = skipLetters(phrases, start, end, letterCount);
-        return index < end && !NormalizedText.isGap(phrases.charAt(index));
     }
 
     private boolean isFuzzyMatch(NormalizedText field, CharSequence phrases, int start, int end) {

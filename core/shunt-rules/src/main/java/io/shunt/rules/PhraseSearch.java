@@ -91,7 +91,9 @@ final class PhraseSearch {
         int firstToken = tokenCount;
         boolean isAscii = addAsciiText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys);
         if (!(isAscii || addLatinText(field.kind, scan.getBytes(), start, end, filter, field.phraseKeys))
-                || (field.ignoresInitials() && mayHaveInitial(firstToken, isAscii && end - start <= WINDOW_LENGTH))) {
+                || (field.hasNameSpellings()
+                        && (mayHaveInitial(firstToken, isAscii && end - start <= WINDOW_LENGTH)
+                                || JoinedForms.mayHaveForm(scan.getBytes(), start, end)))) {
             addReadings(scan, field, filter);
         }
         return tokenCount;

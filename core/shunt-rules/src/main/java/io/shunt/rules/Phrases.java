@@ -19,9 +19,6 @@ final class Phrases {
 
     private static final int MAX_COMPARED_PHRASE_COUNT = 16;
 
-    /** A shorter name and its legal form, without a space, are often another word: "Tere SA" is not "Teresa". */
-    private static final int MIN_JOINED_CORE_LENGTH = 5;
-
     /** From this many letters, the other words of a name outweigh an edit in a short one. */
     private static final int MIN_SHORT_EDIT_LETTER_COUNT = 12;
 
@@ -191,7 +188,7 @@ final class Phrases {
         }
         addParty(part, NameScope.TOKENS);
         if (version.isAtLeast(MatchingVersion.V4)) {
-            DerivedNames.forEachName(part, this::addParty);
+            DerivedNames.forEachName(part, version, this::addParty);
         }
     }
 
@@ -277,11 +274,7 @@ final class Phrases {
         }
         NameScope itemScope = scope;
         boolean isItemFuzzy = isFuzzy;
-        List<String> words = List.of(core.split(" ", -1));
-        if (words.size() == 1
-                || words.stream()
-                        .allMatch(word ->
-                                PersonalNames.ORGANIZATION_WORDS.contains(word) || WordVariants.isCommonWord(word))) {
+        if (core.indexOf(NormalizedText.HARD_GAP) < 0 || DerivedNames.hasOnlyCommonWords(core)) {
             scope = NameScope.WHOLE_NAME;
             isFuzzy = false;
         }
@@ -352,7 +345,7 @@ final class Phrases {
         int formEnd = ends.nextSetBit(coreEnd + 1);
         boolean isJoined = version.isAtLeast(MatchingVersion.V6)
                 && formEnd > 0
-                && name.countLetters(coreStart) - name.countLetters(coreEnd) >= MIN_JOINED_CORE_LENGTH;
+                && name.countLetters(coreStart) - name.countLetters(coreEnd) >= JoinedForms.MIN_NAME_LENGTH;
         if (isJoined) {
             addVariant(name.getPhrase(coreStart, coreEnd)
                     + NormalizedText.SOFT_GAP

@@ -140,7 +140,9 @@ final class RuleStore {
             case SHADOW -> IS_SHADOW;
         };
         if (!conditions.bounds.isUnbounded()) {
-            conditions.bounds.writeTo(words);
+            // Only an enforcing rule demands its score.
+            boolean mayLackScore = effect == RuleEffect.SHADOW && version.isAtLeast(MatchingVersion.V6);
+            (mayLackScore ? conditions.bounds.excludeAbsentScore() : conditions.bounds).writeTo(words);
             flags |= HAS_BOUNDS;
         }
         for (long term : conditions.sortedTerms) {

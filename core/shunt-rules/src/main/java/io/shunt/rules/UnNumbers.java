@@ -53,7 +53,20 @@ final class UnNumbers {
     static boolean hasOnlyDetails(String field, MatchingVersion version, StepCounter steps) {
         return version.isAtLeast(MatchingVersion.V6)
                 && Decodings.listDecodings(field, version, steps).stream()
-                        .anyMatch(decoding -> hasDigit(decoding) && !hasDigit(replaceDetails(decoding)));
+                        .anyMatch(decoding -> hasDigit(decoding)
+                                && (!hasDigit(replaceDetails(decoding)) || hasOnlyOtherNumbers(decoding)));
+    }
+
+    /** A spreadsheet drops the zeros only of a bare number, so a short one beside a word, as in {@code PI-965}, is something else. */
+    private static boolean hasOnlyOtherNumbers(String text) {
+        String simplified = WrittenCodes.simplifyField(text);
+        if (simplified.indexOf(WrittenCodes.LETTER) < 0
+                || CERTAIN_CODE.matcher(replaceDetails(text)).find()) {
+            return false;
+        }
+        Set<String> codes = new LinkedHashSet<>();
+        addCodes(simplified, codes);
+        return codes.stream().allMatch(code -> code.length() < WrittenCodes.CODE_LENGTH);
     }
 
     private static boolean hasDigit(String text) {

@@ -137,7 +137,7 @@ class DoubtfulScansTest {
             PARTY | Dov (UK) | Dov Trading
             PARTY | The Base | Air Base Supplies
             PARTY | Dov Resistance Movement/Army | Army Surplus
-            PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery
+            PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision
             PARTY | Quorvane Precision Machinery Manufacturing | Quorvane Precision Machinery Rental
             PARTY | International Trading Company of Quorvane | Norte International Trading Company
             KEYWORD | precision machinery manufacturing tools | precision machinery manufacturing t

@@ -126,6 +126,17 @@ class MatchingVersion6Test {
             fuzzy | Joris van Dijk | J. van Dijk
             fuzzy | John Wang | Jon Wang
             tokens | Osvin Tarvelli | =?utf-8?q?Osvin_P=2E_Tarvelli?=
+            tokens | Quorvane Precision Metals Works | Quorvane Precision Metals
+            tokens | Velmatek, Quorvane | OOO Velmatek
+            tokens | Velmatek, Quorvane, Brindle Metals | Brindle Metals Ltd
+            tokens | TARVELLI, Osvin P. | Osvin Tarvelli
+            tokens | Osvin P. Tarvelli & Sons Ltd | Osvin Tarvelli and Sons
+            tokens | Osvin Tarvelli | Tarvelli, Sheikh Osvin
+            whole_name | Osvin Tarvelli | Tarvelli, P. Osvin
+            whole_name | Velmatek Ltd | OOOVELMATEK
+            tokens | Mörvik | MörvikAG, Berlin
+            tokens | Quorvane Metals | QUORVANE METALSCOLTD
+            missing | un_number | Packing instruction 965, section II
             """)
     void matchesWhatVersion5Clears(String kind, String item, String text) {
         List<Rule> rules = List.of(createRule("rule", kind, item));
@@ -144,7 +155,15 @@ class MatchingVersion6Test {
             missing | un_number | 34-80
             missing | un_number | Class 9, UN3480
             tokens | MS General Trading | Norte General Trading
-            tokens | Quorvane Precision Metals Works | Quorvane Precision Metals
+            tokens | Quorvane Metals Works | Quorvane Metals
+            tokens | TARVELLI, Osvin | Osvin
+            tokens | Velmatek, Quorvane | Quorvane Metals
+            tokens | Osvin Tarvelli, Director | Director
+            tokens | Velmatek, Germany | Germany
+            tokens | General M Trading | Norte General Trading
+            tokens | Velma | Velmasa
+            tokens | Prov | Provinc
+            missing | un_number | NA 1993
             tokens | ING Bank | Norte Bank
             tokens | Fund II | Fund
             tokens | Tere SA | Teresa
@@ -176,7 +195,7 @@ class MatchingVersion6Test {
     void agreesWithTheCheckerAndKeepsEveryMatchOfNames(long seed) {
         var random = new Random(seed);
         String words =
-                "Osvin|Tarvelli|Jon|P|Q.|de|Dr.|M/s|The|OBE|Jr|c/o|Attn|Co.|Company|Ltd|OOO|Int'l|Industries|İnds|Grp|Mörvik|&|завод|象牙";
+                "Osvin|Tarvelli|Jon|P|Q.|de|Dr.|M/s|The|OBE|Jr|c/o|Attn|Co.|Company|Ltd|OOO|Int'l|Industries|İnds|Grp|Mörvik|&|OsvinGmbH|oooMörvik|TarvelliCo|Sheikh|завод|象牙";
         Function<Integer, String> drawName = maxCount -> Stream.generate(
                         () -> drawText(random, words, 1) + drawText(random, " | | | | |, |-|\u00a0|. ", 1))
                 .limit(random.nextInt(1, maxCount))
@@ -203,6 +222,14 @@ class MatchingVersion6Test {
     }
 
     @Test
+    void removesALegalFormAfterAnAmpersandFromAStrippedField() {
+        List<Rule> rules = List.of(createRule("rule", "fuzzy", "Dr. Osvin"));
+
+        assertThat(findMatches(rules, MatchingVersion.V6, List.of(createScanWith("fuzzy", "& M/s & Co., Osvin"))))
+                .containsExactly(List.of("rule"));
+    }
+
+    @Test
     void agreesWithTheCheckerAndKeepsEveryMatchOfDamagedText() {
         var random = new Random(3);
         List<Rule> rules = new ArrayList<>();
@@ -213,7 +240,7 @@ class MatchingVersion6Test {
             rules.add(createRule("rule-" + (100 + rules.size()), drawText(random, "whole_name|tokens|fuzzy", 1), item));
             String charset = drawText(
                     random,
-                    "ISO-8859-2|ISO-8859-3|ISO-8859-5|windows-1253|windows-1255|IBM857|IBM866|KOI8-R|GBK|windows-31j",
+                    "ISO-8859-2|ISO-8859-3|ISO-8859-5|windows-1253|windows-1255|IBM857|IBM866|KOI8-R|GBK|Big5|windows-31j",
                     1);
             String misdecoded = new String(item.getBytes(UTF_8), Charset.forName(charset));
             Stream.of(
@@ -270,16 +297,15 @@ class MatchingVersion6Test {
         }
     }
 
-    /** Each decoder of a multi-byte encoding replaces other bytes, so the lost ones are not guessed. */
     @ParameterizedTest
-    @CsvSource({"GBK, 华为技术", "Big5, Şahin Öztürk"})
+    @CsvSource({"GBK, 华为技术", "Big5, Şahin Öztürk", "GBK, 维尔玛 Ltd", "windows-31j, ベルマ商事", "x-windows-949, Şahin Öztürk"})
     void matchesANameWhoseMultiByteDecoderReplacedAByte(String charset, String name) {
         String misdecoded = new String(name.getBytes(UTF_8), Charset.forName(charset));
         List<Rule> rules = List.of(createRule("rule", "tokens", name));
         List<List<String>> matches =
                 findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", misdecoded)));
 
-        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+        assertThat(matches.getFirst()).contains("rule");
     }
 
     @ParameterizedTest
@@ -294,17 +320,16 @@ class MatchingVersion6Test {
         List<Rule> rules = List.of(createRule("rule", kind, item));
         List<List<String>> matches = findMatches(rules, MatchingVersion.V6, List.of(createScanWith(kind, text)));
 
-        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+        assertThat(matches.getFirst()).contains("rule");
     }
 
-    /** Indexing each name with each legal form would take over four times the memory. */
     @Test
     void matchesANameThatIsJoinedToAnotherLegalForm() {
         List<Rule> rules = List.of(createRule("rule", "tokens", "OOO Velmatek"));
         List<List<String>> matches =
                 findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", "VelmatekGmbH")));
 
-        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+        assertThat(matches.getFirst()).contains("rule");
     }
 
     /** Most national digits end in 0, so such a group is not read as a heading. */

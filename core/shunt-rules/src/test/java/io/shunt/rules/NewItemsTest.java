@@ -98,7 +98,6 @@ class NewItemsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            PARTY | Velmatek, Quorvane
             KEYWORD | ivory, rhino horn
             HS_PREFIX | 8471.41
             """)

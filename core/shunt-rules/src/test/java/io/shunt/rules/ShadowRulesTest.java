@@ -17,7 +17,6 @@ import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.RuleForm;
 import io.shunt.protocol.wire.VersionDelta;
-import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,7 +62,6 @@ class ShadowRulesTest {
         assertThat(compileDelta(BROAD_RULES).isCandidate(SCAN)).isFalse();
     }
 
-    /** Known issue: a score that the row lacks is masked with the lowest value. */
     @Test
     void lowestMinScoreIsFalseInARowWithoutThatScore() {
         var rule = new Rule(
@@ -74,8 +72,7 @@ class ShadowRulesTest {
         Match match = RuleIndex.build(List.of(rule.withMode(RuleMode.SHADOW)), SCORERS)
                 .match(SCAN, ScorerDemand.NONE.maskScores(SCORES, ScorerSet.of(0)));
 
-        KnownIssue.expectFailure(
-                "lowest", () -> assertThat(match.shadowRuleIds()).isEmpty());
+        assertThat(match.shadowRuleIds()).isEmpty();
     }
 
     @Test

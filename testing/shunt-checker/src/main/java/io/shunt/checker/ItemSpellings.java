@@ -52,6 +52,10 @@ final class ItemSpellings {
                 .flatMap(ItemSpellings::listParts)
                 .forEach(part -> {
                     names.add(part);
+                    if (matchingVersion >= 6) {
+                        wholeNames.addAll(listCommaSeparatedNames(part));
+                        addWithoutInitials(part, names, wholeNames);
+                    }
                     for (String shortName : listShortNames(part)) {
                         if (!shortName.equals(part) && isName(shortName)) {
                             (hasSeveralWords(shortName) ? names : wholeNames).add(shortName);
@@ -91,6 +95,38 @@ final class ItemSpellings {
                                 .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
                 .flatMap(patterns -> patterns)
                 .distinct();
+    }
+
+    private static void addWithoutInitials(String part, List<String> names, List<String> wholeNames) {
+        String rest = NaiveAddressing.removeInitials(part);
+        Text core = PartyName.findCore(Text.parsePlain(rest));
+        int removedCount =
+                Text.parsePlain(part).getLength() - Text.parsePlain(rest).getLength();
+        if (!rest.equals(part)
+                && isName(rest)
+                && PartyName.findCore(Text.parsePlain(part)).getLength() - core.getLength() == removedCount) {
+            (hasSeveralWords(rest) && !NaiveAddressing.hasOnlyCommonWords(core) ? names : wholeNames).add(rest);
+        }
+    }
+
+    private static List<String> listCommaSeparatedNames(String part) {
+        if (part.matches("[^,，\\p{IsLowercase}]*[,，][^,，]*\\p{IsLowercase}[^,，]*")) {
+            return List.of();
+        }
+        List<String> names = new ArrayList<>();
+        for (String section : NaiveCodes.splitText(part, ",，")) {
+            Text reading = Text.parsePlain(section);
+            Text core = PartyName.findCore(reading);
+            if (core.getLength() >= 5
+                    && isName(section)
+                    && !PartyName.hasOnlyForms(reading)
+                    && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, section.strip()))
+                    && !NaiveAddressing.hasOnlyCommonWords(core)
+                    && !NaiveAddressing.isSuffix(core)) {
+                names.add(section.strip());
+            }
+        }
+        return names.size() >= 2 ? names : List.of();
     }
 
     private static Stream<Text> listBareNames(List<Text> readings, int matchingVersion) {

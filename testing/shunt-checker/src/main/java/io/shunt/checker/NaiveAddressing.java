@@ -3,6 +3,7 @@ package io.shunt.checker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -14,6 +15,21 @@ final class NaiveAddressing {
     private static final String INITIAL = "[\\p{Ll}\\p{Lu}](?:\\h+|\\.\\h*)";
     private static final Pattern INITIALS =
             Pattern.compile("(?<=%s)\\h+%s(?:%s)?(?=%s)".formatted(WORD_END, INITIAL, INITIAL, WORD_START));
+
+    private static final Pattern LEADING_AFFIXES =
+            Pattern.compile("(?<=,)\\h*(?:%s|(?i:%s|%s)(?:\\h+|\\.\\h*)){1,3}(?=%s)"
+                    .formatted(
+                            INITIAL,
+                            String.join("|", WordLists.TITLES),
+                            String.join("|", WordLists.FURTHER_TITLES),
+                            WORD_START));
+    private static final Pattern FINAL_INITIALS =
+            Pattern.compile("(?<=%s)\\h+(?:%s)?[\\p{Ll}\\p{Lu}]\\.?(?=\\h*\\z)".formatted(WORD_END, INITIAL));
+    private static final Pattern WORD = Pattern.compile("[A-Za-z\\xC0-\\x{1FFF}]+");
+    private static final Pattern JOINED_LEADING_FORM = Pattern.compile("(?i)([cop]?jsc|llc|[oz]ao|ooo)(.{5,})");
+    private static final Pattern JOINED_TRAILING_FORM = Pattern.compile(
+            "(.{5,}?)((?i:(?:sdn)?bhd|[cop]?jsc|(?:co|pte|pty|pvt)?ltd|corp|doo|fzco|fze|gmbh|inc|kft|limited|llc|llp|ltda"
+                    + "|[oz]ao|ooo|plc|sarl|srl|sro)|(?<=[a-z])(?:AB|AG|AS|BV|Co|KG|NV|Oy|SA|SAS|SpA))");
 
     private static final Set<String> PREFIXES =
             PartyName.foldWords(List.of(WordLists.TITLES, WordLists.FURTHER_TITLES));
@@ -31,8 +47,44 @@ final class NaiveAddressing {
                 Stream.of(field, NaiveEscapes.unfoldText(field))
                         .distinct()
                         .map(NaiveEscapes::unescapeText)
-                        .filter(INITIALS.asPredicate())
-                        .map(text -> INITIALS.matcher(text).replaceAll(" ")));
+                        .flatMap(text -> Stream.of(removeInitials(text)).filter(rest -> !rest.equals(text))));
+    }
+
+    /** {@code text} is one of {@link #listFieldTexts}. */
+    static boolean hasGuesses(String field, String text) {
+        return text.equals(field) || field.length() <= 256;
+    }
+
+    static String removeInitials(String name) {
+        String[] sections = LEADING_AFFIXES
+                .matcher(INITIALS.matcher(name).replaceAll(" "))
+                .replaceAll(" ")
+                .split(",", -1);
+        for (int index = 1; index < sections.length; index++) {
+            sections[index] = FINAL_INITIALS.matcher(sections[index]).replaceAll("");
+        }
+        return String.join(",", sections);
+    }
+
+    /** Returns the text that "Joined legal forms" defines, if the field has one. */
+    static Stream<String> listSeparatedForms(String field, int version) {
+        String text = NaiveEscapes.unescapeText(field);
+        return Stream.of(WORD.matcher(text).replaceAll(word -> separateForms(word.group())))
+                .filter(separated -> version >= 6 && !separated.equals(text));
+    }
+
+    private static String separateForms(String word) {
+        Matcher leading = JOINED_LEADING_FORM.matcher(word);
+        Matcher trailing = JOINED_TRAILING_FORM.matcher(word);
+        int start = leading.matches() ? leading.start(2) : 0;
+        int end = trailing.matches() ? trailing.end(1) : word.length();
+        return (start > 0 ? " " + word.substring(0, start) + " " : "")
+                + word.substring(start, end)
+                + (end < word.length() ? " " + word.substring(end) + " " : "");
+    }
+
+    static boolean isSuffix(Text text) {
+        return SUFFIXES.contains(text.characters());
     }
 
     /** Returns {@code field}, its sections between routing markers, its text before the last, and their bare names. */
@@ -76,11 +128,14 @@ final class NaiveAddressing {
 
     /** Returns whether a bare name of an item matches only as a whole name. */
     static boolean isGeneric(Text name) {
-        List<Text> words = PartyName.findCore(name).splitAtHardGaps();
-        return words.size() == 1
-                || words.stream()
-                        .allMatch(word -> word.countTokens() == 1
-                                && (WordLists.ORGANIZATION_WORDS.contains(word.characters())
-                                        || NaiveWordVariants.isCommonWord(word.characters())));
+        Text core = PartyName.findCore(name);
+        return !core.hasHardGap() || hasOnlyCommonWords(core);
+    }
+
+    static boolean hasOnlyCommonWords(Text core) {
+        return core.splitAtHardGaps().stream()
+                .allMatch(word -> word.countTokens() == 1
+                        && (WordLists.ORGANIZATION_WORDS.contains(word.characters())
+                                || NaiveWordVariants.isCommonWord(word.characters())));
     }
 }

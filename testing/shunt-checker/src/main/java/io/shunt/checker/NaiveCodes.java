@@ -61,7 +61,17 @@ final class NaiveCodes {
         return NaiveDecodings.listDecodings(field, version)
                 .filter(text -> !keepDigits(classifyCharacters(text)).isEmpty())
                 .anyMatch(text ->
-                        keepDigits(classifyCharacters(replaceDetails(text))).isEmpty());
+                        keepDigits(classifyCharacters(replaceDetails(text))).isEmpty() || hasOnlyOtherNumbers(text));
+    }
+
+    private static boolean hasOnlyOtherNumbers(String field) {
+        String text = classifyCharacters(field);
+        return text.contains("x")
+                && !LABELLED_CODE.matcher(replaceDetails(field)).find()
+                && !FOUR_DIGITS.matcher(text).find()
+                && Stream.of(splitText(text, "x"), splitText(text, "x,"))
+                        .flatMap(List::stream)
+                        .noneMatch(piece -> keepDigits(piece).length() == 4);
     }
 
     private static String removeDetails(String field) {

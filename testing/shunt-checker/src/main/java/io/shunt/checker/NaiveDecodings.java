@@ -129,9 +129,14 @@ final class NaiveDecodings {
                                 IntStream.rangeClosed('a', 'z').mapToObj(Character::toString),
                                 Stream.of("ae", "oe", "ss", "th"))
                         .toList();
-        return Stream.concat(
+        String marked = MARKS.matcher(unescaped)
+                .replaceAll(run ->
+                        isLost(unescaped, run) ? "\uFFFD".repeat(run.group().length()) : run.group());
+        return Stream.of(
                         repairs,
-                        Stream.of(1, 2, 3, 4).map(width -> replaceLost(unescaped, width, lostLetters, wideLetters)))
+                        Stream.of(1, 2, 3, 4).map(width -> replaceLost(unescaped, width, lostLetters, wideLetters)),
+                        NaiveLostBytes.listPatterns(marked, wideLetters).filter(_ -> version >= 6))
+                .flatMap(patterns -> patterns)
                 .filter(pattern -> !pattern.equals(original))
                 .distinct();
     }

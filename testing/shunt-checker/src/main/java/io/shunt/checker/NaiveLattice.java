@@ -56,7 +56,10 @@ final class NaiveLattice {
         boolean mayBeCut = field.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
         Stream<String> cutTexts = mayBeCut ? Stream.of(NaiveDecodings.removeCutEnd(field)) : Stream.empty();
         return parseTexts(
-                Stream.concat(NaiveAddressing.listFieldTexts(field, version), cutTexts)
+                Stream.concat(
+                                NaiveAddressing.listFieldTexts(field, version)
+                                        .filter(text -> NaiveAddressing.hasGuesses(field, text)),
+                                cutTexts)
                         .distinct(),
                 version,
                 mayBeCut);

@@ -19,18 +19,13 @@ record ParsedParty(
     private static final VersionedParser<Text> TRUNCATED_READINGS =
             new VersionedParser<>(PartyName::parseTruncatedField);
 
-    /** Returns whether the field counts as truncated only inside a word. */
-    boolean isShort() {
-        return text == null || text.length() < PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
-    }
-
     static ParsedParty parse(@Nullable String text, int version) {
         boolean mayBeTruncated = text != null && text.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
-        boolean mayEndInsideWord = text != null && text.length() >= 20 && version >= 6;
+        boolean fillsNarrowLabel = text != null && text.length() >= 20 && version >= 6;
         return new ParsedParty(
                 text,
                 READINGS.parseField(text, version),
-                mayBeTruncated || mayEndInsideWord
+                mayBeTruncated || fillsNarrowLabel
                         ? (mayBeTruncated ? TRUNCATED_READINGS : READINGS).parseField(text, version)
                         : List.of(),
                 LATTICES.parseField(text, version),

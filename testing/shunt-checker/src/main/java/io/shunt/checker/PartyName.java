@@ -46,8 +46,12 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     }
 
     private static Stream<String> listGuesses(String source, int version) {
-        return NaiveAddressing.listFieldTexts(source, version)
-                .flatMap(text -> NaiveDecodings.listDecodingsAndGuesses(text, version));
+        return Stream.concat(
+                NaiveAddressing.listFieldTexts(source, version)
+                        .flatMap(text -> NaiveAddressing.hasGuesses(source, text)
+                                ? NaiveDecodings.listDecodingsAndGuesses(text, version)
+                                : Stream.of(text)),
+                NaiveAddressing.listSeparatedForms(source, version));
     }
 
     /** Returns the readings that a truncated name is compared with. */
@@ -137,12 +141,11 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                                         .contains(start + name.getLength()));
     }
 
-    static boolean isTruncation(Text field, Text longName, boolean mustEndInsideWord, int version) {
+    static boolean isTruncation(Text field, Text longName, int version) {
         return field.characters().contains(longName.characters().substring(0, MIN_TRUNCATED_LENGTH))
                 && findStarts(field, version >= 6 ? FURTHER_LABEL_LEADING : LABEL_LEADING, field.getLength()).stream()
-                        .anyMatch(start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH
-                                && field.isStartOf(longName, start)
-                                && !(mustEndInsideWord && longName.boundaries().get(field.getLength() - start)));
+                        .anyMatch(start ->
+                                field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
     }
 
     static boolean hasCommonFormOrConjunction(Text reading) {
@@ -243,7 +246,8 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
         return name.splitAtCommas().stream()
                 .map(section -> removeTitles(removeSuffixes(section, SUFFIXES), TITLES))
                 .filter(section -> section.getLength() > 0)
-                .reduce(Text::joinWithComma);
+                .reduce(Text::joinWithComma)
+                .map(Text::withoutAmpersands);
     }
 
     static Text removeSuffixes(Text name, Set<String> suffixes) {

@@ -44,7 +44,7 @@ record PartyPattern(Text name, Scope scope) {
             case UNSPACED -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasUnspaced(text, name));
             case TRUNCATED ->
                 field.truncatedReadings().stream()
-                        .anyMatch(text -> PartyName.isTruncation(text, name, field.isShort(), field.version()));
+                        .anyMatch(text -> PartyName.isTruncation(text, name, field.version()));
         };
     }
 

@@ -170,6 +170,10 @@ record Text(
         return slice;
     }
 
+    Text withoutAmpersands() {
+        return new Text(characters, boundaries, hardGaps, separators, commas, new BitSet());
+    }
+
     List<Text> splitAtCommas() {
         return splitAt(commas);
     }
