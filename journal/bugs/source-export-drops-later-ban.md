@@ -9,3 +9,8 @@
 **Tests.** `AssertedRulesTest.sourceExportConflictsWithEveryLaterBanOfItsOwnToken`. `sourceFileWithAnExportsDigestStillAssertsAllItsRules` expected such a deletion, and now drops and lists again an exported rule.
 
 **Cost.** A feed that keeps an old export's header gets a conflict when it drops a rule that it added later. Removing the header ends that.
+
+## The export of a lost version
+
+An independent tester (a model) repeated lost edits after a restore by importing an export with `--source`. It deleted a ban that the feed had added since, because an unknown digest was taken to follow the feed's last file.
+Such a file has now seen only what its token's last such file listed. `exportOfALostVersionConflictsWithABanThatTheFeedAddedSince` shows it. The cost is one confirmation if the first such file drops a rule.

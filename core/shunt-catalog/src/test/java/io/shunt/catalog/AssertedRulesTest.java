@@ -335,6 +335,17 @@ class AssertedRulesTest {
     }
 
     @Test
+    void exportOfALostVersionConflictsWithABanThatTheFeedAddedSince() {
+        fixture.callSuccessfully(createFeed("a", "b", "c"), BOB);
+        assertConflict(createForeignExport("a", "b"), "changed \"c\"");
+
+        fixture.callSuccessfully(createForeignExport("a", "b", "c"), BOB);
+        fixture.callSuccessfully(createFeed("a", "b", "c", "d"), BOB);
+        assertConflict(createForeignExport("a", "b", "c"), "changed \"d\"");
+        fixture.callSuccessfully(createForeignExport("a", "d"), BOB);
+    }
+
+    @Test
     void proposedFeedFileWithoutADiffAdoptsARestoredRule() {
         cluster.callSuccessfully(createFeed("a", "b"));
         long version = cluster.callSuccessfully(createFeed("a")).getVersion();

@@ -105,7 +105,7 @@ final class UnseenBans {
                                 case NO_EXPORT -> "another token has written since this token's last file";
                                 case KNOWN_EXPORT -> "were written after the export that its base_digest names";
                                 case UNKNOWN_EXPORT ->
-                                    "were edited here, and its base_digest is not of this catalog's history";
+                                    "were written here, and its base_digest is not of this catalog's history";
                             },
                             base.describeLastChanges(0, ids)));
         }
@@ -125,9 +125,9 @@ final class UnseenBans {
     }
 
     /**
-     * Lists, newest first, the versions since {@code author}'s last file of {@code source} that is no export. A feed has seen its own
-     * token's. Another catalog's export has seen only the earlier such exports of its token. A version from before cluster version 7
-     * has no intent, so it counts as an edit. For a proposal, any token's file counts as the last.
+     * Lists, newest first, the versions since {@code author}'s last file of {@code source} with the same {@code origin}. A feed has
+     * seen its own token's versions. An export of another or a lost history may precede any version but such an export of its token.
+     * A version from before cluster version 7 has no intent, so it counts as an edit. For a feed's proposal, any token's file counts.
      */
     private static List<StoredVersion> listVersionsAfterLastFile(
             ChangeBase base, String source, ChangeAuthor author, FileOrigin origin) {
@@ -140,9 +140,9 @@ final class UnseenBans {
             ChangeIntent intent = stored.getIntent();
             boolean isOwn = stored.getInfo().getAuthor().equals(author.name());
             boolean isSeen = isOwn && (origin == FileOrigin.NO_EXPORT || intent.getHasUnknownBase());
-            if ((isOwn || author.isProposer())
-                    && ChangeIntents.replacesSource(intent, source)
-                    && !intent.getIsExport()) {
+            boolean isSameKindOfFile =
+                    origin == FileOrigin.NO_EXPORT ? (isOwn || author.isProposer()) && !intent.getIsExport() : isSeen;
+            if (isSameKindOfFile && ChangeIntents.replacesSource(intent, source)) {
                 // A proposal keeps the rules that were added after its base, although its file does not list them.
                 seenVersion = Math.max(seenVersion, intent.getBaseVersion());
             } else if (!isSeen) {
