@@ -12,3 +12,5 @@ The same search found that supplementary letters were folded again for each read
 **Tests.** `CostlyRowsTest`, `MatchCostTest`, `FilteredScanSourceTest.filtersAPageWithCostlyCodesInTheBackground`. Both scripts pass, with no missed screen in 50 s after the trigger.
 
 **Cost.** A costly row wastes about a millisecond before it moves, also when its result is cached. The cache takes up to 8 MiB. A store that has met a lattice keeps 8 bytes for each distinct phrase, which its compiled size omits.
+
+**Later.** A `where`, a recall and match details abort with their query too, and a rebase has a budget for its batch. `FilteredScanSourceTest.abortsACancelledTest…`, `ColumnFilterTest.passesARowThatIsTooCostlyToRuleOut` and `ReuseTest.joinsRowsAgainThatExceedTheBudgetOfTheirBatch` show the budgets.

@@ -29,3 +29,15 @@ That index is built on first use, because most stores never meet a lattice. Chec
   So only a row that has already been cancelled twice runs past 100 ms. Suspending the thread would lose no work, but the simulator cannot block.
 - **The cache is the worker's,** keyed by rule version, payload and scores. The coordinator's cache needs a query that lives long enough. A hedge may still run the row once on a second worker, off its event loop.
 - Rows with over 10,000 matches take the same path, which replaces their own executor.
+
+## Outside the join
+
+| Work | Before | Now |
+| --- | --- | --- |
+| A sweep's `where` on an intake node | Finished the row after a cancellation | Lingers 5 million steps, and twice as many after each abort |
+| A replica's filter of a recall | Tested the row in full, up to twice | Passes it after a million steps. A budget of one row's 100,000 would send every long Japanese description to the coordinator |
+| The coordinator's tests for a recall, a preview or match details | Ran on after the query | Abort with it. They stay exact, because a false candidate costs a score and a join |
+| The rebase of cached verdicts | 100,000 steps for each row | Also a million for the batch, plus 2,000 for each row. Other rows are joined again |
+
+The worst field itself is no cheaper. Of 60 random mixtures against OFAC's and IEEE's names, the worst took 80 million steps, and 2.1 s on a fully loaded machine.
+A profile put 57% into the lattice, 17% into the search of readings and 20% into finding keys, so no single change gains much. Matching version 6 must also keep each match of version 5.

@@ -16,6 +16,7 @@ import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.protocol.ClusterSetting;
 import io.shunt.protocol.Pin;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.TokenLease;
 import io.shunt.protocol.auth.Tokens;
@@ -365,7 +366,7 @@ class CatalogRecoveryTest {
                 .build()));
         List<DeltaIndex.Form> forms = DeltaIndex.compile(
                         CatalogCodec.parse(VersionDelta.parser(), delta), List.of("risk"), Long.MAX_VALUE, () -> {})
-                .findForms(scan, new int[1]);
+                .findForms(scan, new int[1], StepCounter.UNLIMITED);
         return new DeltaIndex.CountedMatch(new RuleMatcher.Match(Verdict.BLOCK, List.of("ivory"), List.of(), false), 1)
                 .findMildestVerdict(forms, toVersion, fromVersion, toVersion);
     }

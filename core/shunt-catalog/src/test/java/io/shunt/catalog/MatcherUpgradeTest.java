@@ -13,6 +13,7 @@ import io.shunt.api.Verdict;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.RowMatcher;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
@@ -130,7 +131,7 @@ class MatcherUpgradeTest {
                 .getPayload();
         var index = DeltaIndex.compile(
                 CatalogCodec.parse(VersionDelta.parser(), delta), List.of("risk"), Long.MAX_VALUE, () -> {});
-        List<DeltaIndex.Form> forms = index.findForms(SCAN, SCORES);
+        List<DeltaIndex.Form> forms = index.findForms(SCAN, SCORES, StepCounter.UNLIMITED);
         var clear = new DeltaIndex.CountedMatch(RuleMatcher.Match.CLEAR, 0);
 
         assertThat(clear.translate(forms, 1, 2).match().ruleIds()).containsExactly("horn");

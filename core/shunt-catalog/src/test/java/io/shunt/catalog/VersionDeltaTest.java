@@ -13,6 +13,7 @@ import io.shunt.api.RuleMode;
 import io.shunt.api.Scan;
 import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.VersionDeltaBuilder;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanFields;
@@ -82,12 +83,16 @@ class VersionDeltaTest {
                 int source = random.nextInt(fromVersion, version + 1);
                 for (int target = fromVersion; target <= version; target++) {
                     assertThat(joinScan(indexByVersion.get(source), scan)
-                                    .findMildestVerdict(index.findForms(scan, SCORES), source, target, version))
+                                    .findMildestVerdict(
+                                            index.findForms(scan, SCORES, StepCounter.UNLIMITED),
+                                            source,
+                                            target,
+                                            version))
                             .isEqualTo(Collections.min(indexByVersion.subList(target, version + 1).stream()
                                     .map(rules -> rules.match(scan, SCORES).verdict())
                                     .toList()));
                     assertThat(joinScan(indexByVersion.get(source), scan)
-                                    .translate(index.findForms(scan, SCORES), source, target))
+                                    .translate(index.findForms(scan, SCORES, StepCounter.UNLIMITED), source, target))
                             .isEqualTo(joinScan(indexByVersion.get(target), scan));
                 }
             }

@@ -30,6 +30,7 @@ import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -244,6 +245,34 @@ class ReuseTest {
         assertThat(first.getTrace().getReuse().getRebasedRowCount()).isEqualTo(SCANS.size());
         assertThat(second.getTrace().getReuse().getCachedRowCount()).isEqualTo(scans.size());
         assertThat(scoredRowCount).isZero();
+    }
+
+    /** Each of these rows is within the budget of one row. */
+    @Test
+    void joinsRowsAgainThatExceedTheBudgetOfTheirBatch() {
+        var partyRule = new Rule(
+                "party",
+                Action.BLOCK,
+                "",
+                Conditions.builder().party("Velmatek").build());
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.furtherRules = version -> version == 2 ? List.of(partyRule) : List.of());
+        List<EncodedScan> scans = IntStream.range(0, 200)
+                .mapToObj(index -> EncodedScan.of(Scan.builder("intake-0", "slow-" + index, TestCluster.NOW, "slow")
+                        .shipper("Дом и сад. ".repeat(50))
+                        .weightG(1_000L)
+                        .build()))
+                .toList();
+        List<EncodedScan> allScans =
+                Stream.concat(SCANS.stream(), scans.stream()).toList();
+        cluster.storeEverywhere(scans);
+        assertExactResult(cluster.await(cluster.sweep(5_000)), allScans, 1);
+        cluster.activeVersion = 2;
+
+        ResultSummary summary = assertExactResult(cluster.await(cluster.sweep(5_000)), allScans, 2);
+
+        assertThat(summary.getTrace().getReuse().getRebasedRowCount()).isBetween(SCANS.size() + 1, allScans.size() - 1);
     }
 
     /** The second call of each sweep has a newer pin, and the delta is too large for a rebase. */

@@ -5,12 +5,21 @@ public final class StepBudget implements StepCounter {
     /** About one millisecond. */
     public static final int MAX_STEP_COUNT = 100_000;
 
+    private final long maxStepCount;
     private long stepCount;
+
+    public StepBudget() {
+        this(MAX_STEP_COUNT);
+    }
+
+    public StepBudget(long maxStepCount) {
+        this.maxStepCount = maxStepCount;
+    }
 
     @Override
     public void addSteps(int addedCount) {
         stepCount += addedCount;
-        if (stepCount > MAX_STEP_COUNT) {
+        if (stepCount > maxStepCount) {
             throw new AbortException();
         }
     }

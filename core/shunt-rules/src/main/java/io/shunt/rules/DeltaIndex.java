@@ -7,6 +7,7 @@ import io.shunt.api.Verdict;
 import io.shunt.protocol.ScoreRanges;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepBudget;
 import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.ScanFields;
@@ -220,22 +221,31 @@ public final class DeltaIndex {
     }
 
     /** Returns whether an enforcing form matches {@code scan} with some scores, so that its verdict may differ. */
-    public boolean isCandidate(ScanFields scan) {
+    public boolean isCandidate(ScanFields scan, StepCounter steps) {
         for (RuleIndex index : indexes) {
-            if (index.hasBaseMatch(scan, maxScores)) {
+            if (index.hasBaseMatch(scan, maxScores, steps)) {
                 return true;
             }
         }
         return false;
     }
 
+    /** Like {@link #isCandidate}, but also true for a scan whose test exceeds {@link RuleMasks#MAX_STEP_COUNT}. */
+    public boolean mayBeCandidate(ScanFields scan) {
+        try {
+            return isCandidate(scan, new StepBudget(RuleMasks.MAX_STEP_COUNT));
+        } catch (StepCounter.AbortException _) {
+            return true;
+        }
+    }
+
     public ColumnFilter createColumnFilter() {
         return new ColumnFilter(indexes.stream().map(RuleIndex::createBaseMasks).toList());
     }
 
-    public List<Form> findForms(ScanFields scan, int[] scores) {
+    public List<Form> findForms(ScanFields scan, int[] scores, StepCounter steps) {
         List<Form> matchingForms = new ArrayList<>();
-        var _ = collectForms(scan, scores, StepCounter.UNLIMITED, matchingForms);
+        var _ = collectForms(scan, scores, steps, matchingForms);
         return matchingForms;
     }
 
@@ -292,21 +302,17 @@ public final class DeltaIndex {
     }
 
     /** Returns those of {@code onDemandScorers} that {@code scan} needs for a form of any version. */
-    public ScorerSet findNeededScorers(ScanFields scan, ScorerSet onDemandScorers) {
+    public ScorerSet findNeededScorers(ScanFields scan, ScorerSet onDemandScorers, StepCounter steps) {
         ScorerSet scorers = ScorerSet.NONE;
         for (RuleIndex index : indexes) {
-            scorers = scorers.plus(index.findDemand(scan, onDemandScorers).scorers());
+            scorers =
+                    scorers.plus(index.findDemand(scan, onDemandScorers, steps).scorers());
         }
         return scorers;
     }
 
     /** Returns the demand under {@code toVersion} of a scan that has {@code demand} under {@code fromVersion}. */
     public ScorerDemand translateDemand(
-            ScorerDemand demand, ScanFields scan, ScorerSet onDemandScorers, long fromVersion, long toVersion) {
-        return translateDemand(demand, scan, onDemandScorers, fromVersion, toVersion, StepCounter.UNLIMITED);
-    }
-
-    private ScorerDemand translateDemand(
             ScorerDemand demand,
             ScanFields scan,
             ScorerSet onDemandScorers,

@@ -6,6 +6,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.MatchDetail;
 import io.shunt.api.Rule;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,8 +104,8 @@ public final class MatchExplainer {
     }
 
     /** Returns the details of {@code ruleIds}, which are rules of this instance that match {@code scan}. Items precede bounds. */
-    public List<MatchDetail> explainMatch(ScanFields scan, Set<String> ruleIds) {
-        ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version);
+    public List<MatchDetail> explainMatch(ScanFields scan, Set<String> ruleIds, StepCounter steps) {
+        ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version, steps);
         features.prepareSearch(filter, DIMENSION_COUNT);
         IntList ordinals = segment.findCandidates(features);
         List<MatchDetail> details = new ArrayList<>();

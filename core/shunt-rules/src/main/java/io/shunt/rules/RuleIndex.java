@@ -241,8 +241,8 @@ public final class RuleIndex implements RowMatcher {
     }
 
     /** Returns whether an enforcing rule of the base segment matches, deleted or not. It stops at the first. */
-    boolean hasBaseMatch(ScanFields scan, int[] scores) {
-        ScanFeatures features = loadFeatures(scan, scores, StepCounter.UNLIMITED);
+    boolean hasBaseMatch(ScanFields scan, int[] scores, StepCounter steps) {
+        ScanFeatures features = loadFeatures(scan, scores, steps);
         IntList ordinals = base.findCandidates(features);
         for (int index = 0; index < ordinals.size(); index++) {
             if (!base.rules.isShadow(ordinals.get(index)) && base.rules.matches(ordinals.get(index), features)) {

@@ -10,6 +10,7 @@ import static io.shunt.protocol.wire.ScanRecord.SHIPPER_FIELD_NUMBER;
 import static io.shunt.protocol.wire.ScanRecord.UN_NUMBER_FIELD_NUMBER;
 
 import io.shunt.api.CountryCodes;
+import io.shunt.protocol.StepBudget;
 import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.codec.ScanParser;
@@ -24,6 +25,9 @@ import java.util.Map;
  * thread-safe.
  */
 final class RuleMasks {
+    /** About 10 ms. A replica's filter passes a costlier row, so that only the coordinator tests it in full. */
+    static final long MAX_STEP_COUNT = 10L * StepBudget.MAX_STEP_COUNT;
+
     /** Set for a value that a {@code missing} condition takes as absent. */
     static final long MISSING_BIT = Long.MIN_VALUE;
 
@@ -270,14 +274,18 @@ final class RuleMasks {
             }
             // An exception must not leave an entry that rules rows out.
             memo.masks[index] = -1;
-            memo.masks[index] = computeMask(field, parser.createSingleField(field, bytes, start, end));
+            try {
+                memo.masks[index] = computeMask(field, parser.createSingleField(field, bytes, start, end));
+            } catch (StepCounter.AbortException _) {
+                // The value rules no row out.
+            }
         }
         return memo.masks[index];
     }
 
     /** {@code scan} has no other field, so the matcher itself extracts the keys of the value. */
     private long computeMask(int field, ScanFields scan) {
-        ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version);
+        ScanFeatures features = ScanFeatures.load(scan, NO_SCORES, filter, version, new StepBudget(MAX_STEP_COUNT));
         int kind = getKind(field);
         long mask = computeTermMask(kind, features.terms) | computePhraseMask(kind, features);
         long missingTerm = Terms.create(Terms.MISSING, field - SCANNER_FIELD_NUMBER);

@@ -9,6 +9,7 @@ import io.shunt.api.Conditions;
 import io.shunt.api.NameMatch;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.RuleCodec;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.codec.ScanColumns;
@@ -104,6 +105,17 @@ class ColumnFilterTest {
     }
 
     @Test
+    void passesARowThatIsTooCostlyToRuleOut() {
+        DeltaIndex delta = compileDelta(List.of(createRule("party", conditions -> conditions.party("Quorvane"))));
+        Scan scan = createScan(builder -> builder.shipper("a, Ã¶²&amp;├╢ラ-ﷺ=\n".repeat(100)));
+
+        assertThat(isCandidate(delta, scan)).isFalse();
+        assertThat(delta.mayBeCandidate(ScanCodec.locateFields(ScanCodec.encode(scan))))
+                .isTrue();
+        assertThat(selectRows(delta, List.of(scan)).get(0)).isTrue();
+    }
+
+    @Test
     void selectsTheSameRowsAfterItHasDiscardedAMemo() {
         DeltaIndex delta = compileDelta(List.of(createRule("party", conditions -> conditions.party("Quorvane"))));
         ColumnFilter filter = delta.createColumnFilter();
@@ -125,7 +137,7 @@ class ColumnFilterTest {
     }
 
     private static boolean isCandidate(DeltaIndex delta, Scan scan) {
-        return delta.isCandidate(ScanCodec.locateFields(ScanCodec.encode(scan)));
+        return delta.isCandidate(ScanCodec.locateFields(ScanCodec.encode(scan)), StepCounter.UNLIMITED);
     }
 
     private static BitSet selectRows(DeltaIndex delta, List<Scan> scans) {

@@ -9,6 +9,7 @@ import io.shunt.api.MatchDetail;
 import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveDetails;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.testkit.RandomRules;
 import java.util.List;
@@ -34,7 +35,8 @@ class MatchExplainerTest {
         var explainer =
                 new MatchExplainer(List.of(new Rule("sis", Action.BLOCK, "", conditions)), MatchingVersion.LATEST);
 
-        assertThat(explainer.explainMatch(ScanCodec.locateFields(ScanCodec.encode(scan)), Set.of("sis")))
+        assertThat(explainer.explainMatch(
+                        ScanCodec.locateFields(ScanCodec.encode(scan)), Set.of("sis"), StepCounter.UNLIMITED))
                 .containsExactly(
                         new MatchDetail("sis", "shipper", "SIS d.o.o."),
                         new MatchDetail("sis", "hs_code", "9306.30"),
@@ -52,7 +54,8 @@ class MatchExplainerTest {
             Scan scan = random.createScan();
             Set<String> ruleIds = Set.copyOf(index.match(scan, new int[] {5, 5}).ruleIds());
 
-            List<MatchDetail> details = explainer.explainMatch(ScanCodec.locateFields(ScanCodec.encode(scan)), ruleIds);
+            List<MatchDetail> details = explainer.explainMatch(
+                    ScanCodec.locateFields(ScanCodec.encode(scan)), ruleIds, StepCounter.UNLIMITED);
 
             assertThat(details)
                     .as("%s", scan)

@@ -59,7 +59,8 @@ class ShadowRulesTest {
     void demandsNoScorerAndMakesNoCandidateOfARecall() {
         assertThat(RuleIndex.build(BROAD_RULES, SCORERS).findDemand(SCAN, ScorerSet.of(0)))
                 .isEqualTo(ScorerDemand.NONE);
-        assertThat(compileDelta(BROAD_RULES).isCandidate(SCAN)).isFalse();
+        assertThat(compileDelta(BROAD_RULES).isCandidate(SCAN, StepCounter.UNLIMITED))
+                .isFalse();
     }
 
     @Test
@@ -77,7 +78,8 @@ class ShadowRulesTest {
 
     @Test
     void keepsATruncatedListASubsetThroughARebase() {
-        List<DeltaIndex.Form> forms = compileDelta(BROAD_RULES.subList(1, 100)).findForms(SCAN, SCORES);
+        List<DeltaIndex.Form> forms =
+                compileDelta(BROAD_RULES.subList(1, 100)).findForms(SCAN, SCORES, StepCounter.UNLIMITED);
         var joined = new DeltaIndex.CountedMatch(
                 RuleIndex.build(BROAD_RULES, SCORERS).match(SCAN, SCORES), 0);
 

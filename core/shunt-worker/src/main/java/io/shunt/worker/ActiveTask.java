@@ -41,6 +41,9 @@ final class ActiveTask {
     /** The heap that the request and its page hold. */
     long heldBytes;
 
+    /** Background threads read it to abort their work. */
+    volatile boolean isEnded;
+
     @Nullable
     RowMatcher matcher;
 

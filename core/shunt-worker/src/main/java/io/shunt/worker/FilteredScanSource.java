@@ -29,7 +29,7 @@ public final class FilteredScanSource {
     /** Bounds the pages that wait in memory for the executor. */
     static final int MAX_BACKGROUND_READ_COUNT = 4;
 
-    /** Bounds the pages and compiled filters that wait for costly rows. A cancelled read ends after its current row. */
+    /** Bounds the pages and compiled filters that wait for costly rows. */
     private static final int MAX_COSTLY_READ_COUNT = 2;
 
     /** Bounds the heap that the filters of unfinished lists hold. */
@@ -71,7 +71,7 @@ public final class FilteredScanSource {
         this.costlyExecutor = costlyExecutor;
     }
 
-    /** Like {@link ScanSource#read}, but {@code onPage} may never run once {@code isCancelled} holds. */
+    /** Like {@link ScanSource#read}, but {@code onPage} may never run once {@code isCancelled} holds, which any thread may test. */
     void read(Task request, BooleanSupplier isCancelled, PageConsumer onPage) {
         ConditionsRecord where = request.getWhere();
         ByteString namedWhere = whereById.get(request.getWhereId());
@@ -170,7 +170,7 @@ public final class FilteredScanSource {
             } else if (read.isCancelled().getAsBoolean()) {
                 releaseSlot();
             } else if (equals(costlyLane)) {
-                submitStep(costlyExecutor, read, selection::testCostlyRow);
+                submitStep(costlyExecutor, read, () -> selection.testCostlyRow(read.isCancelled()));
             } else {
                 // The page is read again in its turn, so that waiting pages stay bounded.
                 costlyLane.addRead(read);

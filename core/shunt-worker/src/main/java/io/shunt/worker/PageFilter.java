@@ -116,7 +116,7 @@ public final class PageFilter {
                 return new Entry(_ -> true, null, 0);
             }
             ColumnFilter columnFilter = index.createColumnFilter();
-            return new Entry(index::isCandidate, columnFilter, index.getHeapBytes() + columnFilter.getHeapBytes());
+            return new Entry(index::mayBeCandidate, columnFilter, index.getHeapBytes() + columnFilter.getHeapBytes());
         });
     }
 

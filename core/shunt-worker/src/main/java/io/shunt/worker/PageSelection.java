@@ -10,6 +10,7 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Applies a {@code where} to one page, and pauses before each costly row without a cached result. One thread uses it at a time. */
 final class PageSelection {
@@ -49,12 +50,20 @@ final class PageSelection {
         return this;
     }
 
-    /** Tests the row at which {@link #testCheapRows} has paused, unless another read has done so meanwhile, and then the cheap rows after it. */
-    PageSelection testCostlyRow() {
-        KeyedScan row = page.getRows(nextRowIndex++);
-        if (costlyResults.testRow(filter, whereDigest, row.getPayload(), parser)) {
+    /**
+     * Tests the row at which {@link #testCheapRows} has paused, unless another read has done so meanwhile, and then the cheap rows
+     * after it. It may stay at that row once {@code isCancelled} holds.
+     */
+    PageSelection testCostlyRow(BooleanSupplier isCancelled) {
+        KeyedScan row = page.getRows(nextRowIndex);
+        Boolean isSelected = costlyResults.testRow(filter, whereDigest, row.getPayload(), parser, isCancelled);
+        if (isSelected == null || isCancelled.getAsBoolean()) {
+            return this;
+        }
+        if (isSelected) {
             selectedRows.add(row);
         }
+        nextRowIndex++;
         return testCheapRows();
     }
 

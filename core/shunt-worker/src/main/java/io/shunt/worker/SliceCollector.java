@@ -19,6 +19,7 @@ import io.shunt.rules.ScanFilter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the distinct rows of one slice after another, and lists their candidates. Not thread-safe. */
@@ -37,9 +38,12 @@ final class SliceCollector implements SliceSource.RowVisitor {
     private PageFilter.@Nullable Entry filter;
     private @Nullable ScanFilter where;
     private ByteString whereDigest = ByteString.EMPTY;
+    private BooleanSupplier isCancelled = () -> false;
     private int listedBytes;
 
-    void startSlice(SliceRequest newRequest) {
+    /** Rows are omitted once {@code isReadCancelled} holds, so the slice must then get no reply. */
+    void startSlice(SliceRequest newRequest, BooleanSupplier isReadCancelled) {
+        isCancelled = isReadCancelled;
         request = newRequest;
         filter = request.hasDelta()
                 ? filterCache.getCandidateFilter(request.getDelta(), request.getScorerNamesList())
@@ -78,12 +82,12 @@ final class SliceCollector implements SliceSource.RowVisitor {
     }
 
     private boolean passesWhere(byte[] bytes, int payloadOffset, int payloadLength) {
-        return where == null
-                || costlyResults.testRow(
-                        where,
-                        whereDigest,
-                        UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength),
-                        parser);
+        if (where == null) {
+            return true;
+        }
+        ByteString payload = UnsafeByteOperations.unsafeWrap(bytes, payloadOffset, payloadLength);
+        return !isCancelled.getAsBoolean()
+                && Boolean.TRUE.equals(costlyResults.testRow(where, whereDigest, payload, parser, isCancelled));
     }
 
     @Override

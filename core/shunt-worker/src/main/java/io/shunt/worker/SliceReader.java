@@ -103,7 +103,7 @@ public final class SliceReader {
 
     private void startRead(Read read) {
         executor.submit(
-                Executors.callable(() -> collector.startSlice(read.request())),
+                Executors.callable(() -> collector.startSlice(read.request(), read.isCancelled())),
                 _ -> readPage(read, ByteString.EMPTY),
                 failure -> {
                     if (!PageFilter.isSizeError(failure)) {
@@ -134,7 +134,9 @@ public final class SliceReader {
         double allowedCores = cores * Math.max(MIN_CPU_SHARE, MAX_UTILIZATION - utilization.getAsDouble());
         owedPauseNanos += (long) (Math.min(stepNanos, MAX_STEP_NANOS) * Math.max(0, 1 / allowedCores - 1));
         Runnable nextStep = () -> {
-            if (collector.isFull()) {
+            if (read.isCancelled().getAsBoolean()) {
+                refuseRead(ScanPage.Status.UNAVAILABLE);
+            } else if (collector.isFull()) {
                 finishRead(splitSlice(read.request(), collector.getRowCount() / 2));
             } else if (page.getStatus() == ScanPage.Status.COMPLETE) {
                 finishRead(collector.buildReply());

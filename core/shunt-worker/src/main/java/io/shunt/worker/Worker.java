@@ -182,7 +182,7 @@ public final class Worker implements Component {
         } else if (request.getRuleVersion() != 0 && task.matcher == null) {
             reject(task, Rejection.VERSION_MISSING);
         } else if (request.hasSlice() && sliceReader != null) {
-            sliceReader.readSlice(request.getSlice(), () -> !isActive(task), reply -> {
+            sliceReader.readSlice(request.getSlice(), () -> task.isEnded, reply -> {
                 task.output.setSlice(reply);
                 sendOutput(task);
             });
@@ -191,7 +191,7 @@ public final class Worker implements Component {
         } else if (scanSource == null) {
             reject(task, Rejection.UNAVAILABLE);
         } else {
-            scanSource.read(request, () -> !isActive(task), (page, retainedBytes) -> onPage(task, page, retainedBytes));
+            scanSource.read(request, () -> task.isEnded, (page, retainedBytes) -> onPage(task, page, retainedBytes));
         }
     }
 
@@ -298,6 +298,7 @@ public final class Worker implements Component {
     private void removeTask(ActiveTask.Key key) {
         ActiveTask task = taskByKey.remove(key);
         if (task != null) {
+            task.isEnded = true;
             heldBytes -= task.heldBytes;
             scorerExecutor.getActiveWork().removeItem(task);
             joinExecutor.remove(task);

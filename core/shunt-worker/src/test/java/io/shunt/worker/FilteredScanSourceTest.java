@@ -4,8 +4,11 @@ import static io.shunt.worker.FilteredScanSource.MAX_BACKGROUND_READ_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.Conditions;
+import io.shunt.api.NameMatch;
 import io.shunt.api.Scan;
 import io.shunt.protocol.codec.ScanCodec;
+import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.wire.ConditionsRecord;
 import io.shunt.protocol.wire.KeyedScan;
@@ -13,11 +16,12 @@ import io.shunt.protocol.wire.ScanPage;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.SliceRequest;
 import io.shunt.protocol.wire.Task;
-import io.shunt.testkit.KnownIssue;
+import io.shunt.rules.ScanFilter;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -156,9 +160,26 @@ class FilteredScanSourceTest {
 
         runCancelledRead();
 
-        KnownIssue.expectFailure(
-                "pages of a cancelled read",
-                () -> assertThat(pages).as("pages of a cancelled read").isEmpty());
+        assertThat(pages).as("pages of a cancelled read").isEmpty();
+    }
+
+    @Test
+    void abortsACancelledTestAndLetsEachRepetitionLingerLonger() {
+        var results = new CostlyFilterResults();
+        ScanFilter filter = ScanFilter.compile(
+                Conditions.builder().party("Velmatek").match(NameMatch.FUZZY).build());
+        ByteString payload = createPage("a b Ã¶ ã¶ ├╢ Р° ÃƒÂ¶ ² ラ-㌖ﷺ&amp;%C3=\n?, Dr ".repeat(47) + " Velmatek")
+                .getRows(0)
+                .getPayload();
+
+        long abortCount = Stream.generate(
+                        () -> results.testRow(filter, ByteString.EMPTY, payload, new ScanParser(), () -> true))
+                .limit(10)
+                .takeWhile(Objects::isNull)
+                .count();
+
+        assertThat(abortCount).isBetween(1L, 9L);
+        assertThat(results.findResult(ByteString.EMPTY, payload)).isTrue();
     }
 
     @Test
@@ -188,9 +209,11 @@ class FilteredScanSourceTest {
         byte[] buffer = new byte[1 << 16];
         ScanPage page = createPage(COSTLY_TEXT + "Velmatek", COSTLY_TEXT + "Quorvane", COSTLY_TEXT + "Quorvane");
         for (String party : List.of("Velmatek", "Quorvane", "Velmatek")) {
-            collector.startSlice(SliceRequest.newBuilder()
-                    .setWhere(ConditionsRecord.newBuilder().addParty(party))
-                    .build());
+            collector.startSlice(
+                    SliceRequest.newBuilder()
+                            .setWhere(ConditionsRecord.newBuilder().addParty(party))
+                            .build(),
+                    () -> false);
             for (int rowIndex = 0; rowIndex < page.getRowsCount(); rowIndex++) {
                 ByteString payload = page.getRows(rowIndex).getPayload();
                 payload.copyTo(buffer, 0);

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one event of one pipeline whose cached verdicts one delta brings to the pipeline's version, off the event loop. */
 final class RebaseBatch<R> {
+    /** About 10 ms, which all rows of a batch share beyond their own steps. */
+    private static final long SHARED_STEP_COUNT = 10L * StepBudget.MAX_STEP_COUNT;
+
+    /** An ordinary row takes a few hundred. */
+    private static final int STEP_COUNT_PER_ROW = 2_000;
+
     private final ResultReuse reuse;
     private final ReuseSession<R> session;
     private final DeltaCache.Entry delta;
@@ -91,12 +97,16 @@ final class RebaseBatch<R> {
         var parser = new ScanParser();
         List<RowResult> results = new ArrayList<>(rows.size());
         double costFactorSum = 0;
+        long remainingStepCount = SHARED_STEP_COUNT;
         for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
             ScanFields scan = parser.locateFields(payloads.get(rowIndex));
             costFactorSum += scan.getCostFactor();
             int[] scores = cachedResults.get(rowIndex).scores();
             VersionedMatch verdict = requireNonNull(cachedResults.get(rowIndex).verdict());
-            DeltaIndex.CountedMatch match = tryRebaseMatch(loaded.index(), verdict, scan, scores);
+            remainingStepCount = Math.max(0, remainingStepCount) + STEP_COUNT_PER_ROW;
+            var budget = new StepBudget(Math.min(StepBudget.MAX_STEP_COUNT, remainingStepCount));
+            DeltaIndex.CountedMatch match = tryRebaseMatch(loaded.index(), verdict, scan, scores, budget);
+            remainingStepCount -= budget.resetSteps();
             // A truncated list of shadow rules would stay so in the cache, even once few of them are left.
             boolean needsJoin = match == null || match.match().isShadowTruncated();
             results.add(
@@ -107,11 +117,11 @@ final class RebaseBatch<R> {
     }
 
     /**
-     * Returns null if a worker must join the row again. That includes a row that exceeds a {@link StepBudget}: its rebase could
+     * Returns null if a worker must join the row again. That includes a row that exceeds {@code budget}: its rebase could
      * outlast every sweep, whereas a worker shares such a join among queries and caches its result.
      */
     private DeltaIndex.@Nullable CountedMatch tryRebaseMatch(
-            DeltaIndex index, VersionedMatch verdict, ScanFields scan, int[] scores) {
+            DeltaIndex index, VersionedMatch verdict, ScanFields scan, int[] scores, StepBudget budget) {
         try {
             return index.rebaseMatch(
                     verdict.match(),
@@ -120,7 +130,7 @@ final class RebaseBatch<R> {
                     target.onDemandScorers(),
                     verdict.snapshot().ruleVersion(),
                     target.ruleVersion(),
-                    new StepBudget());
+                    budget);
         } catch (StepCounter.AbortException _) {
             return null;
         }

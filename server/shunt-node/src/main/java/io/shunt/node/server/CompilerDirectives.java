@@ -84,7 +84,7 @@ final class CompilerDirectives {
             "io/shunt/query/execution/result/Recall*.*",
             "io/shunt/protocol/codec/RowKey*.*",
             "io/shunt/protocol/codec/ScanParser.*",
-            "io/shunt/rules/DeltaIndex.isCandidate",
+            "io/shunt/rules/DeltaIndex.*Candidate",
             "io/shunt/rules/RuleIndex.*atch*",
             "io/shunt/rules/RuleIndex.loadFeatures",
             "io/shunt/rules/Segment.findCandidates",

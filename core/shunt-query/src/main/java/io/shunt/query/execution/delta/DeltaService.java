@@ -7,6 +7,7 @@ import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.DeltaSource;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.EventLoop;
@@ -344,6 +345,9 @@ public final class DeltaService {
                     try {
                         T result = work.get();
                         callback.set(() -> onSuccess.accept(result));
+                    } catch (StepCounter.AbortException _) {
+                        callback.set(() -> onFailure.accept(Failures.create(
+                                ErrorCode.INTERNAL, "the work was aborted, because its query has ended")));
                     } catch (RuntimeException e) {
                         callback.set(() -> onFailure.accept(QueryExecution.toFailure(e)));
                     }

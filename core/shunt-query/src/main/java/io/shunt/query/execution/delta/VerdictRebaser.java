@@ -145,11 +145,7 @@ public final class VerdictRebaser {
         private final Map<Long, Double> shareByVersion = new HashMap<>();
 
         /** A single row with damaged text can take longer than the rest of its query. */
-        private final StepCounter abortIfAbandoned = _ -> {
-            if (isAbandoned()) {
-                throw new StepCounter.AbortException();
-            }
-        };
+        private final StepCounter abortIfAbandoned = StepCounter.abortWhen(this::isAbandoned);
 
         private long deltaBytes;
 

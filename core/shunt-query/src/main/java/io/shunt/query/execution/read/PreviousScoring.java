@@ -6,6 +6,7 @@ import io.shunt.api.FailedRow;
 import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.ScoreFailure;
@@ -95,7 +96,9 @@ public final class PreviousScoring implements RowPipeline.Listener {
         ScorerSet onDemandScorers = pipeline.getPlan().getSnapshot().onDemandScorers();
         return scores.createSearch(
                 pipeline,
-                (scan, _) -> new NeededScores(ScorerSet.NONE, delta.findNeededScorers(scan, onDemandScorers)));
+                (scan, _) -> new NeededScores(
+                        ScorerSet.NONE,
+                        delta.findNeededScorers(scan, onDemandScorers, StepCounter.abortWhen(pipeline::isClosed))));
     }
 
     public RowPipeline getPipeline() {

@@ -10,6 +10,7 @@ import io.shunt.api.RowKey;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.RowKeySet;
@@ -317,13 +318,13 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
         List<SliceReply> lists = listedSlices.element().lists();
         DeltaIndex index = requireNonNull(pass.delta).index();
         deltas.runInBackground(
-                () -> filterSlice(lists, index),
+                () -> filterSlice(lists, index, StepCounter.abortWhen(pipeline::isClosed)),
                 bindToPass(slice -> commitSlice(slice, deltas.nanoTime())),
                 bindToPass(pipeline::fail));
     }
 
     /** Runs in the background. Testing the few rows that a replica has filtered already costs almost nothing. */
-    private static FilteredSlice filterSlice(List<SliceReply> lists, DeltaIndex index) {
+    private static FilteredSlice filterSlice(List<SliceReply> lists, DeltaIndex index, StepCounter steps) {
         var parser = new ScanParser();
         var keys = new RowKeySet();
         var listedKeys = new RowKeySet();
@@ -332,7 +333,7 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
             keys.addAll(list.getKeys());
             for (KeyedScan row : list.getRowsList()) {
                 if (listedKeys.add(row.getKeyHigh(), row.getKeyLow())
-                        && index.isCandidate(parser.locateFields(row.getPayload()))) {
+                        && index.isCandidate(parser.locateFields(row.getPayload()), steps)) {
                     // A payload shares the buffer of its whole reply.
                     candidates.add(row.toBuilder()
                             .setPayload(ByteString.copyFrom(row.getPayload().asReadOnlyByteBuffer()))
@@ -422,16 +423,22 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
                 joinDelta,
                 previousScoring == null ? null : previousScoring.getPipeline(),
                 rowCount);
-        requireScores(pipeline, pass.scores.createSearch(pipeline, comparison::findNeededScores), () -> {
-            if (previousScoring == null) {
-                closeInput(comparison, deltas.nanoTime());
-            } else {
-                requireScores(
-                        previousScoring.getPipeline(),
-                        previousScoring.createSearch(index),
-                        () -> closeInput(comparison, deltas.nanoTime()));
-            }
-        });
+        requireScores(
+                pipeline,
+                pass.scores.createSearch(
+                        pipeline,
+                        (scan, demand) ->
+                                comparison.findNeededScores(scan, demand, StepCounter.abortWhen(pipeline::isClosed))),
+                () -> {
+                    if (previousScoring == null) {
+                        closeInput(comparison, deltas.nanoTime());
+                    } else {
+                        requireScores(
+                                previousScoring.getPipeline(),
+                                previousScoring.createSearch(index),
+                                () -> closeInput(comparison, deltas.nanoTime()));
+                    }
+                });
     }
 
     /** Runs {@code onScored} if {@code search} finds no row of {@code scored}, and otherwise joins those rows again. */

@@ -8,6 +8,7 @@ import io.shunt.api.Limits;
 import io.shunt.api.MatchDetail;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.RowVerdictCodec;
@@ -157,7 +158,7 @@ public final class DetailedAggregation implements Aggregation {
     private void explainPage(
             List<ByteString> page, Map<String, MatchExplainer> explainerByRuleId, ResultSender sender) {
         deltas.runInBackground(
-                () -> addDetails(page, explainerByRuleId),
+                () -> addDetails(page, explainerByRuleId, StepCounter.abortWhen(sender::isCancelled)),
                 detailedPage -> {
                     preparedPage = detailedPage;
                     sender.resume();
@@ -165,7 +166,8 @@ public final class DetailedAggregation implements Aggregation {
                 sender::fail);
     }
 
-    private List<ByteString> addDetails(List<ByteString> page, Map<String, MatchExplainer> explainerByRuleId) {
+    private List<ByteString> addDetails(
+            List<ByteString> page, Map<String, MatchExplainer> explainerByRuleId, StepCounter steps) {
         var parser = new ScanParser();
         List<ByteString> detailedPage = new ArrayList<>(page.size());
         long pageBytes = 0;
@@ -175,7 +177,7 @@ public final class DetailedAggregation implements Aggregation {
             List<MatchDetail> details = new ArrayList<>();
             row.match().ruleIds().stream()
                     .collect(Collectors.groupingBy(id -> requireNonNull(explainerByRuleId.get(id)), Collectors.toSet()))
-                    .forEach((explainer, ids) -> details.addAll(explainer.explainMatch(scan, ids)));
+                    .forEach((explainer, ids) -> details.addAll(explainer.explainMatch(scan, ids, steps)));
             details.sort(Comparator.comparing(MatchDetail::ruleId));
             detailedPage.add(RowVerdictCodec.addDetails(page.get(index), details));
             pageBytes += detailedPage.getLast().size();

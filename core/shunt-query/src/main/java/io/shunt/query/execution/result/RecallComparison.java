@@ -6,6 +6,7 @@ import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
 import io.shunt.protocol.ScorerDemand;
 import io.shunt.protocol.ScorerSet;
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanFields;
 import io.shunt.protocol.wire.FailedRowRecord;
 import io.shunt.protocol.wire.RecallQuery;
@@ -108,24 +109,31 @@ public final class RecallComparison {
     }
 
     /** Returns the scores that {@code scan} needs, given its demand under the version of the joins. */
-    public NeededScores findNeededScores(ScanFields scan, ScorerDemand joined) {
-        ScorerSet resultScorers = translateDemand(scan, joined).scorers();
-        return new NeededScores(resultScorers, resultScorers.plus(index.findNeededScorers(scan, onDemandScorers)));
+    public NeededScores findNeededScores(ScanFields scan, ScorerDemand joined, StepCounter steps) {
+        ScorerSet resultScorers = translateDemand(scan, joined, steps).scorers();
+        return new NeededScores(
+                resultScorers, resultScorers.plus(index.findNeededScorers(scan, onDemandScorers, steps)));
     }
 
     /** The rules of {@code joined} must have seen exactly the {@link NeededScores#resultScorers} among the {@code on_demand} scores. */
-    Difference compareRow(ScanFields scan, int[] scores, DeltaIndex.CountedMatch joined, @Nullable Row previousRow) {
-        ScorerDemand demand = translateDemand(scan, joined.demand());
+    Difference compareRow(
+            ScanFields scan,
+            int[] scores,
+            DeltaIndex.CountedMatch joined,
+            @Nullable Row previousRow,
+            StepCounter steps) {
+        ScorerDemand demand = translateDemand(scan, joined.demand(), steps);
         int[] resultScores = demand.maskScores(scores, onDemandScorers);
         List<DeltaIndex.Form> joinForms =
-                joinDelta == null ? List.of() : joinDelta.index().findForms(scan, resultScores);
+                joinDelta == null ? List.of() : joinDelta.index().findForms(scan, resultScores, steps);
         DeltaIndex.CountedMatch pinned =
                 joinDelta == null ? joined : joined.translate(joinForms, joinDelta.joinedVersion(), pinnedVersion);
-        List<DeltaIndex.Form> resultForms = index.findForms(scan, resultScores);
+        List<DeltaIndex.Form> resultForms = index.findForms(scan, resultScores, steps);
         DeltaIndex.CountedMatch result = pinned.translate(resultForms, pinnedVersion, resultVersion);
         // An enforcing rule of the result's version matches alike with either array. One of an earlier version needs
         // all scores.
-        List<DeltaIndex.Form> forms = Arrays.equals(scores, resultScores) ? resultForms : index.findForms(scan, scores);
+        List<DeltaIndex.Form> forms =
+                Arrays.equals(scores, resultScores) ? resultForms : index.findForms(scan, scores, steps);
         RuleMatcher.Match match = result.match();
         DeltaIndex.CountedMatch previous = result.translate(forms, resultVersion, sinceVersion);
         boolean wasMilder =
@@ -135,7 +143,8 @@ public final class RecallComparison {
             // matched it.
             List<DeltaIndex.Form> previousForms = index.findForms(
                     scan,
-                    previousRow.state == Row.State.FAILED ? createLowestScores(scores.length) : previousRow.scores);
+                    previousRow.state == Row.State.FAILED ? createLowestScores(scores.length) : previousRow.scores,
+                    steps);
             previous = previous.translate(forms, sinceVersion, NO_VERSION)
                     .translate(previousForms, NO_VERSION, sinceVersion);
             wasMilder |= previous.findMildestVerdict(previousForms, sinceVersion, sinceVersion, resultVersion)
@@ -159,14 +168,15 @@ public final class RecallComparison {
     }
 
     /** Returns the demand under the result's version. */
-    private ScorerDemand translateDemand(ScanFields scan, ScorerDemand joined) {
+    private ScorerDemand translateDemand(ScanFields scan, ScorerDemand joined, StepCounter steps) {
         ScorerDemand pinned = joinDelta == null
                 ? joined
                 : joinDelta
                         .index()
-                        .translateDemand(joined, scan, onDemandScorers, joinDelta.joinedVersion(), pinnedVersion);
+                        .translateDemand(
+                                joined, scan, onDemandScorers, joinDelta.joinedVersion(), pinnedVersion, steps);
         return isPreview()
-                ? index.translateDemand(pinned, scan, onDemandScorers, pinnedVersion, resultVersion)
+                ? index.translateDemand(pinned, scan, onDemandScorers, pinnedVersion, resultVersion, steps)
                 : pinned;
     }
 }

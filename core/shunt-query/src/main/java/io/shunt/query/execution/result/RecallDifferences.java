@@ -1,5 +1,6 @@
 package io.shunt.query.execution.result;
 
+import io.shunt.protocol.StepCounter;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.query.execution.delta.DeltaService;
 import io.shunt.query.execution.pipeline.Row;
@@ -70,7 +71,7 @@ final class RecallDifferences {
             return true;
         }
         deltas.runInBackground(
-                this::compareBatch,
+                () -> compareBatch(StepCounter.abortWhen(sender::isCancelled)),
                 batch -> {
                     inputs.subList(0, batch.size()).clear();
                     differences.addAll(batch);
@@ -80,13 +81,17 @@ final class RecallDifferences {
         return false;
     }
 
-    private List<RecallComparison.Difference> compareBatch() {
+    private List<RecallComparison.Difference> compareBatch(StepCounter steps) {
         var parser = new ScanParser();
         List<RecallComparison.Difference> batch = new ArrayList<>();
         for (long ruleCount = 0; batch.size() < inputs.size() && ruleCount < MAX_BATCH_RULE_COUNT; ) {
             Input input = inputs.get(batch.size());
             batch.add(comparison.compareRow(
-                    parser.locateFields(input.row().payload), input.row().scores, input.match(), input.previousRow()));
+                    parser.locateFields(input.row().payload),
+                    input.row().scores,
+                    input.match(),
+                    input.previousRow(),
+                    steps));
             ruleCount += batch.getLast().comparedRuleCount();
         }
         return batch;

@@ -27,7 +27,9 @@ public final class ResultSender implements Cancellable {
     private final QueryExecution query;
     private Cancellable nextPage = () -> {};
     private boolean isAwaitingRecords;
-    private boolean cancelled;
+
+    /** Background threads read it to abort their work. */
+    private volatile boolean cancelled;
 
     public ResultSender(
             ClientRequest request,
