@@ -263,6 +263,8 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
     }
 
     private void refresh() {
+        // An exception in one round must not end the later ones.
+        context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
         if (!isRefreshing && !hasPinnedSinceRefresh) {
 
             isRefreshing = true;
@@ -286,7 +288,6 @@ public final class CatalogClient implements Component, VersionPinner, CatalogGat
             renewExpiringLease();
         }
         hasPinnedSinceRefresh = false;
-        context.loop().schedule(REFRESH_INTERVAL_NANOS, this::refresh);
     }
 
     /** The lease of a slow round can end before the next refresh has its answer. */

@@ -22,12 +22,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinator 48 pins through coordinator 0, one of 24 roots. */
+/** Coordinator 48 pins through coordinator 0, one of 24 roots. Its second event loop pins through both. */
 class PinRelayTest {
     private static final String ROOT_ID = "coordinator-0";
     private static final String LEAF_ID = "coordinator-48";
+
+    private static final String LOOP_ID = LEAF_ID + "/1";
 
     private final TestCluster cluster = new TestCluster(5, 0, 70, 1);
 
@@ -53,6 +56,61 @@ class PinRelayTest {
         delay.cancel();
 
         assertThat(cluster.await(laterPin).ruleVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROOT_ID, LEAF_ID, LOOP_ID})
+    void pinThroughTwoRelaysDoesNotShareARoundThatReadTheReplicasBeforeItArrived(String delayedId) {
+        cluster.start(LOOP_ID);
+        cluster.upsert("first");
+        pinRepeatedly(LOOP_ID);
+        Cancellable delay = cluster.network.hold((_, receiver, envelope) ->
+                receiver.equals(delayedId) && envelope.getCatalog().hasPinReply());
+        cluster.network.drop(
+                (sender, receiver, envelope) -> envelope.getCatalog().hasPinRequest()
+                        && ((sender.equals(LOOP_ID) && !receiver.equals(LEAF_ID))
+                                || (sender.equals(LEAF_ID) && !receiver.equals(ROOT_ID))));
+        CompletableFuture<Pin> earlierPin = cluster.startPin(LOOP_ID);
+        cluster.scheduler.runFor(Duration.ofMillis(15));
+        cluster.await(cluster.startCall("coordinator-1", TestCluster.createUpsert("ban"), TestCluster.ADMIN));
+
+        CompletableFuture<Pin> laterPin = cluster.startPin(LOOP_ID);
+        cluster.scheduler.runFor(Duration.ofMillis(100));
+        assertThat(earlierPin).isNotDone();
+        delay.cancel();
+
+        assertThat(cluster.await(laterPin).ruleVersion()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ROOT_ID, LEAF_ID, "catalog-0"})
+    void pausedNodeCostsOneHedgeThroughTwoRelays(String pausedId) {
+        cluster.start(LOOP_ID);
+        pinRepeatedly(LOOP_ID);
+
+        cluster.getLoop(pausedId).pause();
+
+        // The second relay starts a round every 4 ms.
+        assertThat(pinRepeatedly(LOOP_ID)).isLessThan(Duration.ofMillis(12 + 4));
+    }
+
+    /** The reply of a substitute brings the topology under which that is no relay of the leaf. */
+    @Test
+    void keepsPinningAfterAFailoverThatChangesItsRelays() {
+        pinRepeatedly();
+        cluster.getLoop(ROOT_ID).pause();
+        Cancellable loss =
+                cluster.network.drop((sender, receiver, _) -> receiver.equals(LEAF_ID) && sender.startsWith("catalog"));
+        cluster.getLoop(LEAF_ID).pause();
+        cluster.await(cluster.startCall(
+                "coordinator-1",
+                CatalogRequest.newBuilder().setRemoveMember("coordinator-47").build(),
+                TestCluster.ADMIN));
+        cluster.getLoop(LEAF_ID).resume();
+
+        assertThat(cluster.pin(LEAF_ID).topology().findMember("coordinator-47")).isNull();
+        loss.cancel();
+        assertThat(pinRepeatedly()).isLessThan(Duration.ofMillis(12));
     }
 
     @ParameterizedTest
@@ -298,8 +356,8 @@ class PinRelayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {8, 50, 336})
-    void replicaLoadAndWaitAreBoundedInABusyFleetWithPauses(int coordinatorCount) {
+    @CsvSource({"8, 3800", "50, 23000", "336, 16000"})
+    void replicaLoadAndWaitAreBoundedInABusyFleetWithPauses(int coordinatorCount, long maxRequestsPerSecond) {
         TestCluster fleet = new TestCluster(5, 0, coordinatorCount, 1);
         fleet.network.setDelay(Duration.ofNanos(400_000), Duration.ofNanos(600_000));
         fleet.network.setCosts(new NetworkCosts(60_000, 40_000, 25_000, 16));
@@ -334,7 +392,7 @@ class PinRelayTest {
         }
 
         Collections.sort(waitNanos);
-        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(27_000);
+        assertThat(requestCount.get() * 1_000 / durationMillis).isLessThan(maxRequestsPerSecond);
         assertThat(waitNanos).hasSizeGreaterThan(coordinatorCount * durationMillis / 8);
         assertThat(Duration.ofNanos(waitNanos.getLast())).isLessThan(Duration.ofMillis(40));
     }
@@ -367,9 +425,13 @@ class PinRelayTest {
 
     /** Pins at the leaf for half a second, and returns the longest wait. */
     private Duration pinRepeatedly() {
+        return pinRepeatedly(LEAF_ID);
+    }
+
+    private Duration pinRepeatedly(String loopId) {
         List<Duration> waits = new ArrayList<>();
         for (int index = 0; index < 100; index++) {
-            waits.add(cluster.measure(() -> cluster.pin(LEAF_ID)));
+            waits.add(cluster.measure(() -> cluster.pin(loopId)));
             cluster.scheduler.runFor(Duration.ofMillis(5));
         }
         return Collections.max(waits);

@@ -25,6 +25,7 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.codec.Sha256;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
@@ -227,7 +228,7 @@ public final class TestCluster {
             components.forEach(component -> component.onTopology(topology));
         };
         BackgroundExecutor background = new SimulatedBackgroundExecutor(node.getLoop(), () -> 100_000);
-        NodeRole role = initial.findMember(nodeId).getRole();
+        NodeRole role = initial.findMember(LoopIds.getNodeId(nodeId)).getRole();
         switch (role) {
             case CATALOG -> {
                 var replicaLog = new ScriptedLog(log, context);

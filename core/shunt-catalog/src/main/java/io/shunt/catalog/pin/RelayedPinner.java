@@ -172,6 +172,8 @@ public final class RelayedPinner {
 
     private void recordAnswer(Peer relay, PinReply reply) {
         int senderIndex = relays.indexOf(relay);
+        // The topology that the reply has confirmed may have replaced the relays.
+        boolean isStillRelay = senderIndex >= 0;
         Round round = findUnansweredRound();
         if (round != null && round.sequence <= reply.getSequence()) {
             // A substitute was asked later than the round started.
@@ -183,7 +185,7 @@ public final class RelayedPinner {
                 && loop.nanoTime() - probedNanos < hedgeDelay.getDelayNanos();
         boolean isFailingOver = state != State.RELAYED;
         // A relay that was only late is better than its substitute, which may be down.
-        if ((isFailingOver || isParentBack) && senderIndex != relayIndex) {
+        if ((isFailingOver || isParentBack) && isStillRelay && senderIndex != relayIndex) {
             relayIndex = senderIndex;
             if (isFailingOver && reply.getSequence() < sequence) {
                 sendRequest(relay);
