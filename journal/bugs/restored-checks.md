@@ -29,3 +29,13 @@ Six coordinators serve 24 groups, of which 1, 2 or 4 have all the screens, at a 
 The test's ceilings are the maxima of 20 seeds, rounded up to a hundred.
 The cause is the factor of 1.5 on a foreign coordinator's load. [thin-client.md](../decisions/thin-client.md#diversion) has eight other rules with their numbers: those that divert more readily
 made busy coordinators overload each other. No further rule was tried, because only a fleet can show that it is safe. It is a known issue.
+
+## Before release 0.6.0
+
+| Test | Had become | Now |
+| --- | --- | --- |
+| `PinRelayTest`, requests to the replicas | One bound of 27,000 a second, instead of 7,000 | 3,800, 23,000 and 16,000 for 8, 50 and 336 coordinators, a tenth above the measured rates |
+| `PinRelayTest`, two relays | No test, since the tree has one level of coordinators | A coordinator's further event loops still pass two relays. The order of versions and the hedges are tested for them |
+| `JoinAheadTest` | A pin delay of 5 ms, instead of 1 | 1, 2, 3, 5 and 50 ms |
+| `HomeCoordinatorTest` | No refusals required at a slowdown of 6 | 20 at both factors |
+| `TimeRuleTest` | A scripted price, and no test of the deadline's weight | Also the cost model's price for an idle and a busy pool, and that weight |

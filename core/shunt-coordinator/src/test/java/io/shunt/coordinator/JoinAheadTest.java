@@ -2,6 +2,7 @@ package io.shunt.coordinator;
 
 import static io.shunt.coordinator.TestCluster.assertExactResult;
 import static io.shunt.coordinator.TestCluster.createScans;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.codec.EncodedScan;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JoinAheadTest {
     /** Versions 1 and 2 give this scan different verdicts. */
@@ -30,11 +33,12 @@ class JoinAheadTest {
         assertThat(cluster.getReportedVersions(requestId)).isEmpty();
     }
 
-    @Test
-    void joinsAgainButWritesOnceWhenThePinHasANewerVersion() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 50})
+    void joinsAgainButWritesOnceWhenThePinHasANewerVersion(int pinDelayMillis) {
         TestCluster cluster = createBusyCluster();
         cluster.workers.values().forEach(worker -> worker.versions.add(2L));
-        cluster.pinDelayNanos = 5_000_000;
+        cluster.pinDelayNanos = MILLISECONDS.toNanos(pinDelayMillis);
         long requestId = cluster.screen(SCANS, 300);
         cluster.runUntilTask(JoinAheadTest::hasScan);
 

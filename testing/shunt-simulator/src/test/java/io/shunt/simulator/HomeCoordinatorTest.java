@@ -7,7 +7,7 @@ import io.shunt.workload.report.Report;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Homes, borrowing and overload control together, as a report shows them. */
 class HomeCoordinatorTest {
@@ -81,10 +81,9 @@ class HomeCoordinatorTest {
         assertThat(report.classes().values()).allMatch(summary -> summary.missed() == 0);
     }
 
-    /** At a factor of 6 the coordinators are only just full. */
     @ParameterizedTest
-    @CsvSource({"6, 0", "7, 20"})
-    void fullCoordinatorsRefuseSweepsAnswerScreensAndRecover(int factor, long minRefusedCount) {
+    @ValueSource(ints = {6, 7})
+    void fullCoordinatorsRefuseSweepsAnswerScreensAndRecover(int factor) {
         Report report = simulate(Map.of(), /* reuseCacheMib= */ 0, Map.of("faults", """
                 [{"kind": "slow_cpu", "target": {"role": "coordinator"}, "factor": %d, "at_s": 0, "for_s": 3}]""".formatted(factor)));
 
@@ -93,7 +92,7 @@ class HomeCoordinatorTest {
         assertThat(during.get("belt").latencyMs().p50()).isLessThan(75);
         assertThat(during.get("sweep").timedOut())
                 .isLessThan(Math.max(1, during.get("sweep").refused() / 20));
-        assertThat(during.get("sweep").refused()).isGreaterThanOrEqualTo(minRefusedCount);
+        assertThat(during.get("sweep").refused()).isGreaterThanOrEqualTo(20);
         assertThat(during.get("sweep").missRate()).isLessThan(0.8);
         assertThat(report.windows().get("after").classes().values()).allMatch(summary -> summary.missed() == 0);
     }

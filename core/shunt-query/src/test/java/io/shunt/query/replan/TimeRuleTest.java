@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.protocol.wire.WorkerLoad;
+import io.shunt.query.Fixtures;
+import io.shunt.query.cost.CostModel;
 import io.shunt.query.cost.Lane;
+import io.shunt.query.cost.Work;
 import io.shunt.query.plan.Fragment;
 import io.shunt.query.plan.PlanNode;
 import io.shunt.query.replan.TaskStatus.State;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -49,6 +53,40 @@ class TimeRuleTest {
 
         assertThat(task.applyRule(rule, 260 * MILLISECOND)).isEmpty();
         assertThat(task.applyRule(rule, 300 * MILLISECOND)).containsExactly(Trigger.TIME);
+    }
+
+    @Test
+    void paysAHigherPriceAsTheDeadlineApproaches() {
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.usualLatencyNanos = MILLISECOND;
+        task.copyPriceNanos = 1_500 * MILLISECOND;
+
+        assertThat(task.applyRule(rule, 260 * MILLISECOND)).isEmpty();
+        task.deadlineNanos = 500 * MILLISECOND;
+        assertThat(task.applyRule(rule, 260 * MILLISECOND)).containsExactly(Trigger.TIME);
+    }
+
+    /** The task's own node is idle, so only the price of its pool differs. */
+    @Test
+    void duplicatesATaskLaterAtTheCostModelsPriceForABusyPool() {
+        assertThat(findDuplicationMillis(0.95))
+                .isGreaterThan(findDuplicationMillis(0.1) + 20)
+                .isLessThan(1_000);
+    }
+
+    private static long findDuplicationMillis(double utilization) {
+        CostModel model = Fixtures.createCostModel();
+        model.getJoinPool().getNodes().forEach(node -> node.recordLoad(Fixtures.createLoad(1, utilization), 0, 0));
+        model.refresh(0);
+        FakeTask task = createOverdueTask(Lane.SWEEP);
+        task.usualLatencyNanos = MILLISECOND;
+        task.copyPriceNanos = model.computeTaskPrice(model.getJoinPool(), new Work(0, task.getWorkNanos()));
+        var freshRule = new TimeRule(CONFIG);
+        return LongStream.range(0, 1_000)
+                .filter(millis ->
+                        !task.applyRule(freshRule, millis * MILLISECOND).isEmpty())
+                .findFirst()
+                .orElse(1_000);
     }
 
     @Test
