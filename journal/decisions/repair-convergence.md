@@ -18,9 +18,10 @@
 | 3, 2, 2, also with purges | Yes | 3.3 million |
 | 2, 2, 1 to 4, 3, 2 | Yes | 5.8 million |
 | Removal and return of a member, also by superseding | No | 8.2 million |
+| Two successive replacements in 4, 3, 2 | No | 41 million |
 | Two members at once; 6, 4, 3 to 4, 3, 2 | No | 0.9 and 2.7 million |
 
-Two successive replacements were unfinished after 7 minutes and 5 GB. `models/check` runs three small scenarios.
+Two successive replacements were first unfinished after 7 minutes and 5 GB. A later run with more memory ended without an error, after 41 million states, 434 s and 7.7 GB. `models/check` has that scenario, and three small ones.
 
 A wrong guess: the planner's tests passed, but the real cluster then started no repair. With two members dead since the start of the epoch, the survivors cannot register in it, and so reported no ready group. A source needs no registration.
 
