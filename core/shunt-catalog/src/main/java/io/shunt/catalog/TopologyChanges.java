@@ -8,6 +8,7 @@ import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -295,7 +296,12 @@ public final class TopologyChanges {
                 "cluster_version=%d, but the catalog leader supports at most %d",
                 version,
                 maxVersion);
+        Topology previous = new Topology(topology.build());
         topology.setClusterVersion(Math.max(topology.getClusterVersion(), version));
+        if (!FeatureGate.V0_6.isOpen(previous.getState()) && previous.getLastLossMillis() > 0) {
+            // That recovery could not ask the intake nodes for a retention that it had lost.
+            RetentionIncreases.markUnconfirmed(topology);
+        }
     }
 
     private void createToken(TokenGrant grant) {

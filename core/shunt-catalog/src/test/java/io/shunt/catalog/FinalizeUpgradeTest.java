@@ -13,6 +13,8 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.rules.MatchingVersion;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FinalizeUpgradeTest {
     private static final int VERSION = ProtocolVersions.RELEASE.maxVersion();
@@ -39,6 +41,18 @@ class FinalizeUpgradeTest {
         cluster.finalizeUpgrade();
 
         assertThat(cluster.pin("coordinator-0").matchingVersion()).isEqualTo(MatchingVersion.LATEST.getNumber());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksTheIntakeNodesForTheirRetentionOnlyAfterAForcedRecovery(boolean wasForced) {
+        ClusterState.Builder state = ClusterState.newBuilder().setEpoch(1).setClusterVersion(ProtocolVersions.V0_5);
+        state.getLineageBuilder().setAcceptedLossAtMillis(wasForced ? 1 : 0);
+
+        ClusterState finalized =
+                TopologyChanges.apply(state.build(), createRequest(VERSION).build());
+
+        assertThat(finalized.getIsRetentionUnconfirmed()).isEqualTo(wasForced);
     }
 
     @Test

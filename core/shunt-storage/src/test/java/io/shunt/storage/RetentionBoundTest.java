@@ -7,7 +7,9 @@ import static io.shunt.storage.TestCluster.RETENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.codec.EncodedScan;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.Segment;
@@ -94,6 +96,26 @@ class RetentionBoundTest {
         changeMembers(2, 1, 2, 3);
         cluster.runFor(Duration.ofSeconds(2));
         changeMembers(3, 0, 1, 2, 3);
+
+        assertThat(cluster.readUnexpiredRows(0).keys).hasSameElementsAs(keys);
+    }
+
+    @Test
+    void keepsTheRecordedRetentionAfterARecoveryToClusterVersion6() {
+        cluster.increaseRetention(LONG_RETENTION);
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+
+        ClusterState.Builder recovered = cluster.topology.getState().toBuilder()
+                .setClusterVersion(ProtocolVersions.V0_5)
+                .setRetentionMillis(RETENTION.toMillis())
+                .clearRetentionIncrease();
+        recovered.getLineageBuilder().setAcceptedLossAtMillis(cluster.getTime().toEpochMilli());
+        cluster.commitTopology(recovered);
+        cluster.restartAll();
+        cluster.runFor(RETENTION.plusSeconds(30));
+        cluster.restartAll();
 
         assertThat(cluster.readUnexpiredRows(0).keys).hasSameElementsAs(keys);
     }

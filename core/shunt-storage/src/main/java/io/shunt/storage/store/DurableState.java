@@ -1,6 +1,7 @@
 package io.shunt.storage.store;
 
 import io.shunt.protocol.RetentionIncreases;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.wire.GroupState;
@@ -31,6 +32,8 @@ public final class DurableState {
 
     /** The shortest retention that the catalog has had, or 0. */
     private long shortestRetentionMillis;
+
+    private long retentionLossMillis;
 
     private final EventLoop loop;
     private final StateFiles files;
@@ -78,6 +81,7 @@ public final class DurableState {
             retentionMillis = Math.max(retentionMillis, copy.getRetentionMillis());
             shortestRetentionMillis =
                     RetentionIncreases.selectShorter(shortestRetentionMillis, copy.getShortestRetentionMillis());
+            retentionLossMillis = Math.max(retentionLossMillis, copy.getRetentionLossMillis());
             manifest.merge(copy);
             feedGeneration = Math.max(feedGeneration, copy.getFeedGeneration());
             restoredFeedLeaseNanos = Math.max(restoredFeedLeaseNanos, copy.getFeedLeaseNanos());
@@ -150,11 +154,20 @@ public final class DurableState {
         return shortestRetentionMillis;
     }
 
-    /** {@code earlierRetentionMillis} is the shortest retention before an increase, or 0. */
-    void recordRetention(long newRetentionMillis, long earlierRetentionMillis) {
+    /** Returns whether a forced recovery since the last {@link #recordRetention} may have lost an increase to the recorded retention. */
+    boolean hasLostRetention(Topology topology) {
+        return topology.getState().getRetentionMillis() < retentionMillis
+                && topology.getLastLossMillis() != retentionLossMillis;
+    }
+
+    /** {@code earlierRetentionMillis} is the shortest retention before an increase, or 0. {@code lossMillis} is {@link Topology#getLastLossMillis}. */
+    void recordRetention(long newRetentionMillis, long earlierRetentionMillis, long lossMillis) {
         long shortestMillis = RetentionIncreases.selectShorter(
                 shortestRetentionMillis, RetentionIncreases.selectShorter(newRetentionMillis, earlierRetentionMillis));
-        if (newRetentionMillis != retentionMillis || shortestMillis != shortestRetentionMillis) {
+        if (newRetentionMillis != retentionMillis
+                || shortestMillis != shortestRetentionMillis
+                || lossMillis != retentionLossMillis) {
+            retentionLossMillis = lossMillis;
             retentionMillis = newRetentionMillis;
             shortestRetentionMillis = shortestMillis;
             markDirty();
@@ -263,6 +276,7 @@ public final class DurableState {
         builder.setWatermarkSecond(watermark.getSecond())
                 .setWatermarkHistory(watermark.getHistory())
                 .setRetentionMillis(retentionMillis)
+                .setRetentionLossMillis(retentionLossMillis)
                 .setShortestRetentionMillis(shortestRetentionMillis);
         manifest.writeTo(builder);
         builder.setFeedLeaseNanos(feedLeaseNanos).setFeedGeneration(feedGeneration);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.TopologyPinner;
 import io.shunt.protocol.metrics.Metrics;
@@ -203,12 +204,15 @@ public final class ScanStore implements SegmentWriter.Owner {
     /** Applies the catalog's retention. Call it again whenever the store has opened, because the disk records the retention too. */
     public void updateRetention(Topology topology) {
         window.update(topology);
-        if (topology.getState().getIsRetentionUnconfirmed()) {
+        // A recovery can return to cluster version 6, whose catalog marks no retention as unconfirmed.
+        if (topology.getState().getIsRetentionUnconfirmed()
+                || (!FeatureGate.V0_6.isOpen(topology.getState()) && state.hasLostRetention(topology))) {
             window.extendRetention(state.getRetentionMillis());
         } else if (isOpen() && !topology.getState().getLineage().getAwaitsRestore()) {
             state.recordRetention(
                     window.getRetentionMillis(),
-                    topology.getState().getRetentionIncrease().getShortestRetentionMillis());
+                    topology.getState().getRetentionIncrease().getShortestRetentionMillis(),
+                    topology.getLastLossMillis());
         }
     }
 
