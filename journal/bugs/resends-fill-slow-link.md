@@ -16,7 +16,9 @@ Both pass, as do their controls: the gateway answered again after 18 s, and the 
 **The first copies** were still sent, because the client could not tell a slow link from a paused coordinator. The kernel can: on a slow link it keeps sending data, and a paused
 receiver closes its window. A large request is now not repeated while its frame is in the send buffer and `TCP_INFO` shows data sent within 500 ms. `TCP_NOTSENT_LOWAT` keeps the frame in that buffer.
 
-**Open.** Small requests on the same connection wait behind the frame.
+**Small requests** waited behind the frame (N53). A client now sends frames of over 256 KiB on a second connection, which it opens at the first, and TCP shares the link between the two.
+Splitting frames was the other option: it needs a new wire format and a gate, and the parts would still queue in one socket. The two connections close together, so the client's failover is unchanged.
+The first large request costs a handshake. One that is sent before the first connection is established still uses that. `NettyNetworkTest.clientSendsALargeRequestOnASecondConnectionThatClosesWithTheFirst` shows it.
 
 A second tester (a model) paused two of four replicas under screens of 7 kB that used 29% of a link. Each is resent on its own timer, so the resends filled the link, and two thirds of the screens failed.
 That predates this fix. Probing with one write for each station would avoid it, and was not tried. `StoreTest` has the expected failure.

@@ -22,6 +22,7 @@ import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.HandshakeMessage;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.TimeoutException;
@@ -246,6 +247,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Peer {
 
     boolean isEstablished() {
         return established;
+    }
+
+    InetSocketAddress getRemoteAddress() {
+        return (InetSocketAddress) requireNonNull(channel).remoteAddress();
     }
 
     boolean isClosed() {

@@ -1,5 +1,6 @@
 package io.shunt.transport;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -32,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A peer that this process connects to: on the first send, and on the first send after each disconnect. */
+/**
+ * A peer that this process connects to: on the first send, and on the first send after each disconnect. A client sends its large
+ * requests on a second connection, so that its small ones do not wait behind them on a slow link. Both close together.
+ */
 final class OutboundPeer implements Peer, Connection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundPeer.class);
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -48,6 +52,8 @@ final class OutboundPeer implements Peer, Connection.Owner {
 
     private @Nullable InetSocketAddress address;
     private @Nullable Connection connection;
+    private @Nullable Connection bulkConnection;
+    private long lastBulkRequestId;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private long nextAttemptNanos;
 
@@ -97,12 +103,41 @@ final class OutboundPeer implements Peer, Connection.Owner {
             return;
         }
         if (connection == null) {
-            Connection newConnection =
-                    new Connection(network, connector.handshakeFactory().apply(LoopIds.getNodeId(peerId)), this);
+            Connection newConnection = createConnection();
             connection = newConnection;
             network.loop().schedule(nextAttemptNanos - network.loop().nanoTime(), () -> paceAttempt(newConnection));
         }
-        connection.send(envelope);
+        if (!connector.isClient()) {
+            connection.send(envelope);
+        } else if (envelope.getSerializedSize() > Frame.MAX_SMALL_PAYLOAD_BYTES && connection.isEstablished()) {
+            sendInBulk(envelope);
+        } else {
+            connection.send(envelope);
+            ClientMessage message = envelope.getClient();
+            // A coordinator knows a request by its connection and id, and ignores an unknown one. Ids increase.
+            if (bulkConnection != null
+                    && message.hasCancelRequestId()
+                    && message.getCancelRequestId() <= lastBulkRequestId) {
+                bulkConnection.send(envelope);
+            }
+        }
+    }
+
+    private void sendInBulk(Envelope envelope) {
+        if (bulkConnection == null) {
+            Connection newConnection = createConnection();
+            bulkConnection = newConnection;
+            // A host name can have several addresses, of which only this one is known to answer.
+            String host = requireNonNull(address).getHostString();
+            InetSocketAddress resolved = requireNonNull(connection).getRemoteAddress();
+            network.loop().execute(() -> connect(newConnection, host, resolved));
+        }
+        lastBulkRequestId = envelope.getClient().getRequest().getId();
+        bulkConnection.send(envelope);
+    }
+
+    private Connection createConnection() {
+        return new Connection(network, connector.handshakeFactory().apply(LoopIds.getNodeId(peerId)), this);
     }
 
     @Override
@@ -114,12 +149,14 @@ final class OutboundPeer implements Peer, Connection.Owner {
 
     @Override
     public boolean isWritable() {
-        return connection == null || connection.isWritable();
+        return (connection == null || connection.isWritable())
+                && (bulkConnection == null || bulkConnection.isWritable());
     }
 
     @Override
     public boolean isSendingLargeMessage(long maxStallNanos) {
-        return connection != null && connection.isSendingLargeMessage(maxStallNanos);
+        return (connection != null && connection.isSendingLargeMessage(maxStallNanos))
+                || (bulkConnection != null && bulkConnection.isSendingLargeMessage(maxStallNanos));
     }
 
     @Override
@@ -137,7 +174,15 @@ final class OutboundPeer implements Peer, Connection.Owner {
 
     @Override
     public void onClosed(Connection source, Throwable cause) {
+        if (!source.equals(connection) && !source.equals(bulkConnection)) {
+            return;
+        }
+        Connection other = source.equals(connection) ? bulkConnection : connection;
         connection = null;
+        bulkConnection = null;
+        if (other != null) {
+            other.close(cause);
+        }
         closedCount = Math.min(closedCount + 1, 2);
         nextAttemptNanos = network.loop().nanoTime() + network.loop().random().nextLong(backoffNanos / 2, backoffNanos);
         backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);

@@ -177,15 +177,12 @@ class AuthenticationTest {
     void acceptsLargestRequestAndDisconnectsClientThatExceedsTheFieldCount() {
         TestProcess node = processes.startNode("b");
         TestProcess client = sendFromClient(node, TOKEN, null);
-        Peer accepted = node.takeMessage().sender();
+        node.takeMessage();
 
         client.send("b", createStore(Limits.MAX_SCANS_PER_REQUEST, 200));
-        assertThat(node.takeMessage()
-                        .envelope()
-                        .getClient()
-                        .getRequest()
-                        .getStore()
-                        .getScansCount())
+        TestProcess.Received largest = node.takeMessage();
+        Peer accepted = largest.sender();
+        assertThat(largest.envelope().getClient().getRequest().getStore().getScansCount())
                 .isEqualTo(Limits.MAX_SCANS_PER_REQUEST);
         client.send("b", createStore(FieldCounter.MAX_FIELD_COUNT, 0));
 

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.Limits;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.StorageMessage;
@@ -143,6 +144,41 @@ class NettyNetworkTest {
         } finally {
             resumption.complete(true);
         }
+    }
+
+    @Test
+    void clientSendsALargeRequestOnASecondConnectionThatClosesWithTheFirst() {
+        TestProcess coordinator = processes.startNode("b");
+        TestProcess client = processes.startClient("token", null);
+        client.setPort("b", coordinator.network.listenForClients(TestProcess.ANY_PORT, _ -> true));
+        client.send("b", createPing(1));
+        Peer first = coordinator.takeMessage().sender();
+
+        client.send("b", createEnvelope(1 << 20));
+        Peer second = coordinator.takeMessage().sender();
+        client.send("b", createPing(2));
+
+        assertThat(second).isNotEqualTo(first);
+        assertThat(coordinator.takeMessage().sender()).isEqualTo(first);
+
+        client.send(
+                "b",
+                Envelope.newBuilder()
+                        .setClient(ClientMessage.newBuilder().setCancelRequestId(0))
+                        .build());
+        assertThat(List.of(
+                        coordinator.takeMessage().sender(),
+                        coordinator.takeMessage().sender()))
+                .contains(second);
+
+        coordinator.run(() -> second.send(createPing(3)));
+        assertThat(client.takeMessage().sender()).isEqualTo(client.call(() -> client.network.getPeer("b")));
+
+        coordinator.run(() -> ((Connection) second).close(new IOException("reset")));
+        assertThat(client.takeDisconnect().getId()).isEqualTo("b");
+        assertThat(List.of(coordinator.takeDisconnect(), coordinator.takeDisconnect()))
+                .containsExactly(second, first);
+        assertThat(client.disconnects).isEmpty();
     }
 
     @Test
