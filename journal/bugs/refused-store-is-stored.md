@@ -1,25 +1,11 @@
-# A refused request stored scans (K44, and the server's side of K14)
+# A write that was refused for its times was stored
 
-**Found by** an independent tester (a model) who checked a record of clients' requests.
+**Found by** an independent tester (a model). It is a regression of [asking a second coordinator](one-clock-refuses-stores.md).
 
-**How it showed.** `POST /v1/scans` got 400 `OUTSIDE_RETENTION` for a scan that expired between the coordinator's check and the replicas'. Its other scans were stored.
-A screen that outgrew a limit while it ran got 413 with its scans stored.
+**How it showed.** A gateway answered `/v1/scans` with 400 `OUTSIDE_RETENTION`, which promises that nothing has changed. The second coordinator was paused, and stored the scans when it resumed.
 
-**Cause.** The write ended with the refusal of any N − W + 1 replicas, although replicas store the rows that they accept. A screen's write of its valid scans also
-had its outcome discarded, so a caller could not tell whether they were stored.
+**Cause.** `StoreCall` noted at each refusal whether every attempt so far was refused. It then sent another attempt, and later ended by that stale note.
 
-**Fix.**
+**Fix.** It compares the counts when it ends. With an unanswered attempt, the outcome is `OUTCOME_UNKNOWN`.
 
-- A write is refused only if every replica has refused every scan, at the first attempt. Otherwise it ends with `OUTCOME_UNKNOWN`, 50 ms after it can no longer be confirmed.
-- A screen's write reports `OUTSIDE_RETENTION` only after its other scans are confirmed. A store can ask for the same handling, so that a client can resend a screen's scans without judging their times.
-- A screen of over 1,000 scans holds its write until its verdicts are complete, or half its time has passed, so it can still get 413.
-- A screen that exceeds a limit after its write has left gets `OUTCOME_UNKNOWN`, with the limit in the message.
-- So does a screen whose result does not fit into a Java client's heap, which a second tester (a model) found through a gateway (`ClientHeapTest`).
-
-A round trip that validates before storing would delay every write. Holding every screen's write would put the disk after the join for each parcel. At first all such screens
-got `OUTCOME_UNKNOWN`, which tells a caller to repeat a request that can only succeed if it is split.
-
-**Tests.** In `RetentionTest`: `doesNotRefuseAWriteThatReplicasHaveStoredInPart`, `doesNotRefuseAScanThatOneReplicaHasStored` and
-`reportsTheUnconfirmedOtherScansOfAScreenWithAnExpiredScan`. `HttpContractIT.refusesAScreenWithTooManyRuleMatches` has the screen.
-
-**Cost.** The write of a screen of over 1,000 scans no longer overlaps its scoring. The added latency was not measured.
+**Test.** `ResendRefusalTest.storeDoesNotWaitForTheRefusalOfAPausedCoordinator`, which had asserted the wrong code.

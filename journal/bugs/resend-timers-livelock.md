@@ -9,4 +9,5 @@
 **Test.** `DeadlineTest.resendsUnconfirmedScansAlthoughEveryTimerIsLate`. Its first form, with one busy task beside the timer, passed without the fix.
 On real processes the backlog now falls from 49,282 to 2,241 within 24 s of the outage's end.
 
-**Left.** Each waiting resend still polls with its own timer, which takes over half of the client's thread at the limit.
+**The timers themselves** (N53) took over half of the client's thread at the limit, because each denied resend polled with its own. Such resends now wait in `DeniedResends`, whose one timer
+tries the oldest of each station in turn. `StoreTest.backlogOfResendsCostsTheLoopFewEventsAndIsSentAfterTheOutage` bounds the loop's events. A waiting resend no longer pings its coordinator.

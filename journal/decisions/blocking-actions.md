@@ -21,6 +21,17 @@ before any on a later one. A stage that the application has chained behind its o
 
 **What failed.** The first version sampled only while other outcomes waited. The remaining actions of the last future then never started, which the test of the order showed.
 
+**Measured** on real processes, on five cores of a machine with a load average of about 100: 500 screens a second with deadlines of 150 ms, 2,000 for each cell, in two alternating runs.
+
+| Actions | Outcomes over 200 ms, before | After |
+| --- | --- | --- |
+| None blocks | 0 and 0, with medians of 1.5 to 7.7 ms | 0 and 0, with 1.9 to 6.4 ms |
+| One in 500 sleeps for 1 s | 1,722 and 1,784 | 0 and 0 |
+| Each sleeps for 20 ms | 1,989, and up to 38 s late, in the first run | 1,880 and 1,303, up to 0.4 s late |
+
+The last row was limited by the loop's timers, which round up to a millisecond. Sampling without them raised the replacements from 710 to 820 a second to 1,040 to 1,250, in a separate test on the same cores.
+A program that blocks in more actions than that still gets late outcomes.
+
 The gateway and the warm-up keep running their actions on the event loop, because those never block.
 
 **Tests.** `BlockingActionTest`, and `ShuntClientTest.dependentActionCanWaitForAnotherCall`.

@@ -45,6 +45,7 @@ final class CallContext {
 
     private final RetryBudget retryBudget = new RetryBudget();
     private final StoreOutages storeOutages = new StoreOutages();
+    private final DeniedResends deniedResends;
     /** Resends continue when no new calls come, so time refills their budget: one for each batch of calls. */
     private final RateLimiter resendLimiter =
             new RateLimiter(ClientEngine.BATCH_INTERVAL_NANOS, ClientEngine.MAX_BATCH_SIZE);
@@ -53,6 +54,7 @@ final class CallContext {
     private long lastRequestId;
     private double screenLatencyNanos;
     private int latencySampleCount;
+    private boolean hasAnsweredScreen;
     private int resendCount;
     private long resendBytes;
     private long resultPageBytes;
@@ -67,6 +69,7 @@ final class CallContext {
             long maxHeapBytes,
             Function<CallContext, Coordinators> coordinatorsFactory) {
         this.loop = loop;
+        deniedResends = new DeniedResends(loop);
         this.sequencer = sequencer;
         this.watchdog = watchdog;
         this.actionExecutor = actionExecutor;
@@ -220,17 +223,23 @@ final class CallContext {
         screenLatencyNanos += (Math.min((double) latencyNanos, maxNanos) - screenLatencyNanos) / latencySampleCount;
     }
 
+    /** {@code usefulRetryCount} retries led to the answer of a screen of any size. */
+    void recordScreenAnswer(int usefulRetryCount) {
+        hasAnsweredScreen = true;
+        retryBudget.recordSuccess(usefulRetryCount);
+    }
+
     StoreOutages getStoreOutages() {
         return storeOutages;
     }
 
-    RetryBudget getRetryBudget() {
-        return retryBudget;
+    DeniedResends getDeniedResends() {
+        return deniedResends;
     }
 
     boolean tryAcquireRetry(boolean isSilent) {
         // Until a screen is answered, nothing shows that the cluster could answer the late ones sooner.
-        int callCount = latencySampleCount == 0 ? 0 : activeCallCount;
+        int callCount = hasAnsweredScreen ? activeCallCount : 0;
         return countIfDenied(retryBudget.tryWithdraw(callCount, isSilent, loop.nanoTime()));
     }
 

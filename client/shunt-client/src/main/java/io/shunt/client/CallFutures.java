@@ -1,8 +1,11 @@
 package io.shunt.client;
 
+import io.shunt.api.ErrorCode;
+import io.shunt.api.ShuntException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Combinators that pass a cancellation on to the running call. */
 final class CallFutures {
@@ -19,6 +22,17 @@ final class CallFutures {
                 outcome.completeExceptionally(e);
             }
         });
+        return outcome;
+    }
+
+    /** Continues with {@code nextCall} if {@code call} fails with {@code code}. It passes a failure on unwrapped. */
+    static <T> CompletableFuture<T> recoverFailure(
+            CompletableFuture<T> call, ErrorCode code, Supplier<CompletableFuture<T>> nextCall) {
+        CompletableFuture<T> outcome = propagateCancellation(new CompletableFuture<>(), call);
+        var _ = call.whenComplete((_, failure) -> runStep(
+                outcome,
+                failure instanceof ShuntException refusal && refusal.getCode() == code ? nextCall.get() : call,
+                outcome::complete));
         return outcome;
     }
 

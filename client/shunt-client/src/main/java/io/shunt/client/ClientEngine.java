@@ -180,6 +180,10 @@ public final class ClientEngine implements Component {
         return submit(_ -> new ScreenCall(context, request, deadline, station));
     }
 
+    CompletableFuture<Void> submitStore(Request request, Deadline deadline, @Nullable String station) {
+        return submit(_ -> new StoreCall(context, request, deadline, station));
+    }
+
     /** Creates a call on the caller's thread, and starts it on the event loop. */
     <T> CompletableFuture<T> submit(Function<CallContext, Call<T>> callFactory) {
         if (closed) {

@@ -456,7 +456,7 @@ abstract class RoutedCall<T> extends Call<T> {
             markSilentLinks();
             if (!isSmallScreen()) {
                 if (!tryHedge()) {
-                    scheduleHedge();
+                    onHedgeDenied();
                 }
             } else if (!mayHedgeSmallScreen(link)) {
                 awaitHedge(nanoTime() + MAX_JITTER_NANOS / 2, /* canPostpone= */ true);
@@ -464,6 +464,11 @@ abstract class RoutedCall<T> extends Call<T> {
                 awaitHedge(nanoTime() + Math.max(MAX_JITTER_NANOS, hedgeDelayNanos / 4), /* canPostpone= */ true);
             }
         });
+    }
+
+    /** Sets the timer after {@link #tryHedge} has failed, unless this is a small screen. */
+    void onHedgeDenied() {
+        scheduleHedge();
     }
 
     private boolean mayHedgeSmallScreen(CoordinatorLink link) {

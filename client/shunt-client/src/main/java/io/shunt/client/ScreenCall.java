@@ -58,7 +58,7 @@ final class ScreenCall extends QueryCall<ScreenResult> {
         int usefulRetryCount = attempt.getLink().hasSpareCapacity(nanoTime())
                 ? getAttempts().indexOf(attempt)
                 : getAttempts().size() - 1;
-        context.getRetryBudget().recordSuccess(Math.max(0, usefulRetryCount));
+        context.recordScreenAnswer(Math.max(0, usefulRetryCount));
         StoreOutcome earlyOutcome = attempt.getAssembler().findStoreOutcome();
         if (summary.getStored() || (earlyOutcome != null && !earlyOutcome.hasFailure())) {
             context.getStoreOutages().recordConfirmation(getStation());

@@ -3,6 +3,7 @@ package io.shunt.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.LocalPeer;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScreenForwarder implements Component {
     private final NodeContext context;
     private final ClientEngine engine;
-    private final AtomicBoolean hasScreened = new AtomicBoolean();
+    private final AtomicBoolean hasForwarded = new AtomicBoolean();
     private @Nullable Topology topology;
     private boolean isStarted;
 
@@ -33,26 +34,39 @@ public final class ScreenForwarder implements Component {
         engine = ClientEngine.createForForwarding(context.loop(), new NodeNetwork(coordinator), context.metrics());
     }
 
-    /** Returns a client that forwards small screens under {@code tokenHash}, and sends all else through {@code localEngine}. */
+    /**
+     * Returns a client that forwards under {@code tokenHash} its small screens, and the writes that this coordinator refuses for
+     * their times, because its clock may be wrong. It sends all else through {@code localEngine}.
+     */
     public ShuntClient createClient(ClientEngine localEngine, ByteString tokenHash) {
-        return new ShuntClient(
-                localEngine,
-                (request, deadline, station) -> ScreenCall.isSmall(request)
-                        ? forwardScreen(
-                                request.toBuilder()
-                                        .setForwardedTokenHash(tokenHash)
-                                        .build(),
-                                deadline,
-                                station)
-                        : localEngine.submitScreen(request, deadline, station));
+        return new ShuntClient(localEngine, new ScanSubmitter() {
+            @Override
+            public CompletableFuture<ScreenResult> submitScreen(
+                    Request request, Deadline deadline, @Nullable String station) {
+                return ScreenCall.isSmall(request)
+                        ? getStartedEngine().submitScreen(addTokenHash(request, tokenHash), deadline, station)
+                        : localEngine.submitScreen(request, deadline, station);
+            }
+
+            @Override
+            public CompletableFuture<Void> submitStore(Request request, Deadline deadline, @Nullable String station) {
+                return CallFutures.recoverFailure(
+                        localEngine.submitStore(request, deadline, station),
+                        ErrorCode.OUTSIDE_RETENTION,
+                        () -> getStartedEngine().submitStore(addTokenHash(request, tokenHash), deadline, station));
+            }
+        });
     }
 
-    private CompletableFuture<ScreenResult> forwardScreen(
-            Request request, Deadline deadline, @Nullable String station) {
-        if (!hasScreened.get() && !hasScreened.getAndSet(true)) {
+    private static Request addTokenHash(Request request, ByteString tokenHash) {
+        return request.toBuilder().setForwardedTokenHash(tokenHash).build();
+    }
+
+    private ClientEngine getStartedEngine() {
+        if (!hasForwarded.get() && !hasForwarded.getAndSet(true)) {
             context.loop().execute(this::startEngine);
         }
-        return engine.submitScreen(request, deadline, station);
+        return engine;
     }
 
     private void startEngine() {

@@ -67,19 +67,15 @@ public final class ShuntClient implements AutoCloseable {
 
     private final ClientEngine engine;
     private final WireClient wire;
-    private final ScreenSubmitter screens;
+    private final ScanSubmitter scanSubmitter;
     private final LongUnaryOperator toLoopTime;
     private final Runnable closeTransport;
     private final Executor decodeExecutor;
     private final String traceParent;
 
-    interface ScreenSubmitter {
-        CompletableFuture<ScreenResult> submitScreen(Request request, Deadline deadline, @Nullable String station);
-    }
-
     /** Creates a client on an event loop that the caller owns. Start times are then on that loop's clock. */
     public ShuntClient(ClientEngine engine) {
-        this(engine, engine::submitScreen);
+        this(engine, ScanSubmitter.createFor(engine));
     }
 
     /**
@@ -87,22 +83,22 @@ public final class ShuntClient implements AutoCloseable {
      * pool. A loop with a virtual clock needs this, because its deadlines would pass while another thread decodes.
      */
     public ShuntClient(ClientEngine engine, Executor decodeExecutor) {
-        this(engine, engine::submitScreen, LongUnaryOperator.identity(), decodeExecutor, () -> {});
+        this(engine, ScanSubmitter.createFor(engine), LongUnaryOperator.identity(), decodeExecutor, () -> {});
     }
 
-    ShuntClient(ClientEngine engine, ScreenSubmitter screens) {
-        this(engine, screens, LongUnaryOperator.identity(), COMMON_POOL, () -> {});
+    ShuntClient(ClientEngine engine, ScanSubmitter scanSubmitter) {
+        this(engine, scanSubmitter, LongUnaryOperator.identity(), COMMON_POOL, () -> {});
     }
 
     private ShuntClient(
             ClientEngine engine,
-            ScreenSubmitter screens,
+            ScanSubmitter scanSubmitter,
             LongUnaryOperator toLoopTime,
             Executor decodeExecutor,
             Runnable closeTransport) {
         this.engine = engine;
         wire = new WireClient(engine);
-        this.screens = screens;
+        this.scanSubmitter = scanSubmitter;
         this.toLoopTime = toLoopTime;
         this.closeTransport = closeTransport;
         this.decodeExecutor = decodeExecutor;
@@ -112,7 +108,7 @@ public final class ShuntClient implements AutoCloseable {
     private ShuntClient(ShuntClient base, String traceParent) {
         engine = base.engine;
         wire = base.wire;
-        screens = base.screens;
+        scanSubmitter = base.scanSubmitter;
         toLoopTime = base.toLoopTime;
         closeTransport = base.closeTransport;
         decodeExecutor = base.decodeExecutor;
@@ -169,15 +165,19 @@ public final class ShuntClient implements AutoCloseable {
                 network.addComponent(engine);
                 engine.start();
             });
-            return new ShuntClient(engine, engine::submitScreen, NettyEventLoop::convertSystemTime, COMMON_POOL, () -> {
-                network.close();
-                if (engine.isInApplicationCode()) {
-                    // Closing waits for this action to end.
-                    Thread.ofPlatform().name("shunt-client-closer").daemon().start(closeLoops);
-                } else {
-                    closeLoops.run();
-                }
-            });
+            return new ShuntClient(
+                    engine, ScanSubmitter.createFor(engine), NettyEventLoop::convertSystemTime, COMMON_POOL, () -> {
+                        network.close();
+                        if (engine.isInApplicationCode()) {
+                            // Closing waits for this action to end.
+                            Thread.ofPlatform()
+                                    .name("shunt-client-closer")
+                                    .daemon()
+                                    .start(closeLoops);
+                        } else {
+                            closeLoops.run();
+                        }
+                    });
         } catch (RuntimeException e) {
             closeLoops.run();
             throw e;
@@ -235,8 +235,11 @@ public final class ShuntClient implements AutoCloseable {
     /** Stores scans without screening them, and resends them until the write is confirmed or {@code timeout} ends. */
     public CompletableFuture<Void> store(List<Scan> scans, Duration timeout) {
         Deadline deadline = Deadline.after(engine.nanoTime(), timeout);
-        return engine.submit(
-                context -> new StoreCall(context, Requests.encodeStore(scans), deadline, Requests.findStation(scans)));
+        try {
+            return scanSubmitter.submitStore(Requests.encodeStore(scans), deadline, Requests.findStation(scans));
+        } catch (ShuntException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /**
@@ -453,7 +456,7 @@ public final class ShuntClient implements AutoCloseable {
 
     private CompletableFuture<ScreenResult> submitScreen(ScreenRequest request, long startNanos, long queryId) {
         try {
-            return screens.submitScreen(
+            return scanSubmitter.submitScreen(
                     addTraceParent(Requests.encodeScreen(request, queryId)),
                     Deadline.after(startNanos, request.deadline()),
                     Requests.findStation(request.scans()));

@@ -51,9 +51,6 @@ final class StoreCall extends RoutedCall<Void> {
     /** The first refusal that is not permanent, or else the last one. A resend ends with it. */
     private @Nullable Failure decidingRefusal;
 
-    /** Whether each attempt up to the last refusal was refused, and so has stored nothing. */
-    private boolean isAlwaysRefused;
-
     /** The screen whose write this call continues, until that has ended. */
     private @Nullable ScreenCall screen;
 
@@ -158,7 +155,7 @@ final class StoreCall extends RoutedCall<Void> {
         }
         CoordinatorLink link = attempt.getLink();
         (link.getMember() == null ? refusingSeedIds : refusingNodeIds).add(link.getNodeId());
-        isAlwaysRefused = ++refusalCount == getAttemptCount();
+        refusalCount++;
         decidingRefusal = kind == Kind.RESEND && decidingRefusal != null && !isPermanent(decidingRefusal)
                 ? decidingRefusal
                 : failure;
@@ -202,7 +199,8 @@ final class StoreCall extends RoutedCall<Void> {
     private void endWithRefusal(Failure refusal) {
         if (kind == Kind.RESEND && !(isPermanent(refusal) && hasSecondClock(refusal))) {
             failWithUnknownOutcome(refusal);
-        } else if (kind == Kind.STORE && isAlwaysRefused && !refusal.getReplacesResponse()) {
+        } else if (kind == Kind.STORE && refusalCount == getAttemptCount() && !refusal.getReplacesResponse()) {
+            // Every attempt was refused, and so has stored nothing.
             fail(refusal);
         } else {
             failWithRefusal(refusal);
@@ -243,6 +241,7 @@ final class StoreCall extends RoutedCall<Void> {
     @Override
     void onFinished() {
         super.onFinished();
+        context.getDeniedResends().removeCall(this);
         if (holdsReservation) {
             context.releaseResend(estimateHeapBytes());
         }
@@ -292,6 +291,27 @@ final class StoreCall extends RoutedCall<Void> {
         getAttempts().forEach(Attempt::stop);
         dispatch(AttemptReason.RESEND);
         return true;
+    }
+
+    @Override
+    void onAttemptStarted() {
+        context.getDeniedResends().removeCall(this);
+        super.onAttemptStarted();
+    }
+
+    @Override
+    void onHedgeDenied() {
+        if (isInBackground() && canAttempt()) {
+            context.getDeniedResends().addCall(this);
+            scheduleExpiry();
+        } else {
+            super.onHedgeDenied();
+        }
+    }
+
+    /** Returns whether the call has stopped waiting. One that waits for a connection is resumed by that. */
+    boolean tryResendAfterDenial() {
+        return context.isWaiting(this) || tryHedge();
     }
 
     /** Returns whether the verdicts have been delivered, so that no caller waits for this write. */

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleChange;
+import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.wire.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +47,19 @@ class FailoverTest {
         cluster.get(0).node.getLoop().resume();
         cluster.runFor(1);
         assertThat(cluster.get(0).exchanges.getFirst().isCancelled()).isTrue();
+    }
+
+    @Test
+    void clientWithOnlyLargeScreensLeavesAPausedCoordinatorWithAllOfThem() {
+        var request = new ScreenRequest(Collections.nCopies(17, TestCluster.createScan(0)), Duration.ofMillis(300));
+        cluster.waitFor(cluster.client.screen(request));
+        cluster.get(0).node.getLoop().pause();
+
+        var futures =
+                Stream.generate(() -> cluster.client.screen(request)).limit(150).toList();
+        futures.forEach(cluster::waitFor);
+
+        assertThat(futures).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test

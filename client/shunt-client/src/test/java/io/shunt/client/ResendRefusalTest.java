@@ -134,7 +134,8 @@ class ResendRefusalTest {
         var future = cluster.client.store(List.of(TestCluster.createScan(0)), TIMEOUT);
 
         assertThat(cluster.waitFor(future)).isLessThan(1_500);
-        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTSIDE_RETENTION);
+        // The paused coordinator has the request, and may store its scans when it resumes.
+        assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.shunt.client.TestCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.ScreenRequest;
 import io.shunt.client.ScriptedCoordinator.Exchange;
 import io.shunt.protocol.Topology;
@@ -11,8 +12,12 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.testkit.SimulatedNode;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The forwarder runs on a fourth coordinator, in the rack of the third. */
 class ScreenForwarderTest {
@@ -29,8 +34,10 @@ class ScreenForwarderTest {
                 .addMembers(cluster.topology.getMembers(2).toBuilder().setId(node.getId()))
                 .build()));
         var forwarder = new ScreenForwarder(node.getContext(), local);
-        ClientEngine localEngine =
-                ClientEngine.createForLocalCoordinator(node.getLoop(), new Metrics(), node.getPeer("coordinator-2"));
+        SimulatedNode localNode = cluster.network.addNode("local-engine");
+        ClientEngine localEngine = ClientEngine.createForLocalCoordinator(
+                localNode.getLoop(), new Metrics(), localNode.getPeer("coordinator-2"));
+        localNode.start(localEngine);
         client = forwarder.createClient(localEngine, TOKEN_HASH);
         forwarder.onTopology(topology);
         node.start(forwarder);
@@ -71,6 +78,26 @@ class ScreenForwarderTest {
 
         assertThat(cluster.exchanges).containsExactly(cluster.get(2).exchanges.getFirst());
         assertThat(cluster.exchanges.getFirst().request.getForwardedTokenHash()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksOtherCoordinatorsBeforeItRefusesTheTimesOfAWrite(boolean isExpired) {
+        Consumer<Exchange> refuser = exchange -> exchange.fail(ErrorCode.OUTSIDE_RETENTION);
+        cluster.setHandler(isExpired ? refuser : Exchange::answer);
+        cluster.get(2).handler = refuser;
+        local.handler = refuser;
+
+        var store = client.store(List.of(createScan(3)), Duration.ofSeconds(5));
+        cluster.waitFor(store);
+
+        if (isExpired) {
+            assertThat(TestCluster.getErrorCode(store)).isEqualTo(ErrorCode.OUTSIDE_RETENTION);
+        } else {
+            assertThat(store).isCompleted();
+            assertThat(cluster.exchanges.getLast().request.getForwardedTokenHash())
+                    .isEqualTo(TOKEN_HASH);
+        }
     }
 
     @Test

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,28 @@ class StoreTest {
 
         assertThat(cluster.waitFor(future)).isEqualTo(8);
         assertThat(future.resultNow().stored()).isTrue();
+    }
+
+    @Test
+    void backlogOfResendsCostsTheLoopFewEventsAndIsSentAfterTheOutage() {
+        cluster.setHandler(exchange -> {
+            if (exchange.request.hasScreen()) {
+                exchange.answerUnstored();
+            } else {
+                exchange.fail(ErrorCode.OUTCOME_UNKNOWN);
+            }
+        });
+        var futures = cluster.runScreens(2_000, index -> index % 2);
+        cluster.runFor(5_000);
+        var eventCount = new AtomicInteger();
+        cluster.clientNode.getLoop().setAfterEachEvent(eventCount::incrementAndGet);
+
+        cluster.runFor(10_000);
+        assertThat(eventCount.get()).isLessThan(2_000);
+
+        cluster.setHandler(Exchange::answer);
+        cluster.runFor(8_000);
+        assertThat(futures).allMatch(future -> future.resultNow().storeOutcome().state() == Future.State.SUCCESS);
     }
 
     @Test
