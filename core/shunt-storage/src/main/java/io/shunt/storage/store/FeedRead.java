@@ -71,10 +71,21 @@ final class FeedRead implements HistoryReader.Read {
         isPlanned = true;
         List<Candidate> candidates = new ArrayList<>();
         List<Segment> tables = new ArrayList<>();
+        long candidateBytes = 0;
+        long candidateEndNanos = query.getFromNanos();
         for (Segment segment : segmentById.values()) {
             if (segment.maxEpochSecond >= Rows.toEpochSecond(query.getFromNanos())
                     && segment.minEpochSecond <= Rows.toEpochSecond(toNanos)) {
+                int firstIndex = candidates.size();
                 addCandidates(segment, segment.extents.getExtents(), candidates);
+                for (Candidate candidate : candidates.subList(firstIndex, candidates.size())) {
+                    candidateBytes += candidate.extent().endOffset - candidate.extent().startOffset;
+                    candidateEndNanos = Math.max(candidateEndNanos, candidate.extent().maxNanos + 1);
+                }
+                if (candidateBytes >= MAX_SCANNED_BYTES) {
+                    // The page cannot reach later rows, so the event loop need not visit the extents of their segments.
+                    toNanos = Math.min(toNanos, candidateEndNanos);
+                }
                 if (segment.table != null && segment.groupIds.contains(groupId)) {
                     tables.add(segment);
                 }
