@@ -167,9 +167,21 @@ class LargeQueryTest {
                 .get("buffered_row_bytes")
                 .longValue();
 
+        assertThat(heldBytes).as("heap of queued rows").isLessThan(TestCluster.MAX_HEAP_BYTES / 4);
+    }
+
+    /** Known issue: a running screen keeps all its rows in the heap, so young collections copy them. A sweep keeps 8,192. */
+    @Test
+    void holdsFewRowsOfOneLargeScreenInTheHeap() {
+        loop.setAfterEachEvent(() -> {});
+        cluster.screen(createScans(20_000), 60_000);
+        cluster.scheduler.runFor(Duration.ofMillis(50));
+        double heldBytes =
+                cluster.coordinatorNode.getContext().metrics().takeSnapshot().get("buffered_row_bytes");
+
         KnownIssue.expectFailure(
-                "heap of queued rows",
-                () -> assertThat(heldBytes).as("heap of queued rows").isLessThan(TestCluster.MAX_HEAP_BYTES / 4));
+                "heap of one screen",
+                () -> assertThat(heldBytes).as("heap of one screen").isLessThan(8_192 * 1_000));
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import io.shunt.protocol.runtime.LocalPeer;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
@@ -101,6 +102,7 @@ public final class QueryEngine implements Component {
     private final InputShedder shedder;
     private final OverloadController overload;
     private final MemoryBudget memory;
+    private final LargeRequestQueue largeRequests;
     private final Supplier<CoordinatorStatus> statusSource = this::getStatus;
     private CoordinatorStatus status = CoordinatorStatus.getDefaultInstance();
     private long statusNanos = Long.MIN_VALUE;
@@ -147,6 +149,7 @@ public final class QueryEngine implements Component {
         queries = new QueryTracker(context, config, observers, decisionRecorder, metrics, refusals);
         scoreRecovery = new ScoreRecovery(context, config, model);
         memory = new MemoryBudget(heap);
+        largeRequests = new LargeRequestQueue(loop::nanoTime, loop::schedule, heap.getMaxHeapBytes());
         assignments = new AssignmentTracker(context, this::measureLoad);
         loadMeter = new LoadMeter(loop, config, assignments::hasCalmPeers);
         batcher = new Batcher(config, model, loadMeter, pins, writer, queries::getRunningCount);
@@ -237,10 +240,11 @@ public final class QueryEngine implements Component {
             loop.execute(pins::flush);
         } else if (request.message().hasScreen()) {
 
-            queries.startQuery(new ScreenExecution(request, queries, screens, pins, batcher, screenMetrics));
+            queries.startQuery(
+                    new ScreenExecution(request, queries, screens, pins, batcher, largeRequests, screenMetrics));
         } else {
 
-            new StoreExecution(request, queries, screens, pins, batcher).start();
+            new StoreExecution(request, queries, screens, pins, batcher, largeRequests).start();
         }
     }
 

@@ -138,7 +138,8 @@ final class ActiveRequest {
 
     private void onBodyBytes(ByteBuf bytes, boolean isLast) {
         bodyRead = isLast;
-        boolean revealsDeadline = query != null && deadlineScanner.scanContent(bytes, bodyRead);
+        boolean hasDeadline = query != null || (exchange != null && exchange.hasScans());
+        boolean revealsDeadline = hasDeadline && deadlineScanner.scanContent(bytes, bodyRead) && query != null;
         if (exchange == null) {
             if (revealsDeadline) {
                 // The query has a refusal that waits for the majority.
@@ -192,7 +193,7 @@ final class ActiveRequest {
             startDeadlineTimer(complete);
         }
         handlerRunning = true;
-        var _ = complete.start(query == null ? 0 : query.id())
+        var _ = complete.start(query == null ? 0 : query.id(), deadlineScanner.getTimeoutNanos())
                 .whenCompleteAsync(this::onHandlerFinished, channel.eventLoop());
     }
 
@@ -283,7 +284,11 @@ final class ActiveRequest {
     private void writeReply(Reply reply) {
         releaseExchange();
         ReplyWriter writer = new ReplyWriter(
-                channel, query == null ? reply : reply.withQueryId(query.id()), connection::closeAfterSendStall, () -> {
+                channel,
+                query == null ? reply : reply.withQueryId(query.id()),
+                server.encodeExecutor(),
+                connection::closeAfterSendStall,
+                () -> {
                     replyWritten = true;
                     endIfComplete();
                 });

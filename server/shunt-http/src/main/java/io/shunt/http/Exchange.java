@@ -8,6 +8,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.shunt.api.ShuntException;
 import io.shunt.client.ShuntClient;
 import io.shunt.json.JsonInput;
+import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -20,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
 
+    /** About a thousand scans. */
+    private static final int MAX_UNQUEUED_BODY_BYTES = 256 << 10;
+
+    private static final int HEAP_TO_BODY_RATIO = 6;
+
     private final Route route;
     private final @Nullable ShuntClient client;
     private final Map<String, List<String>> parameters;
     private final HttpHeaders headers;
     private final RequestBody body;
     private final Executor bulkExecutor;
+    private final LargeRequestQueue largeRequests;
     private final long arrivalNanos;
     private final CompletableFuture<@Nullable Void> abandonment = new CompletableFuture<>();
     private long queryId;
@@ -38,7 +46,9 @@ final class Exchange {
             HttpHeaders headers,
             RequestBody body,
             Executor bulkExecutor,
+            LargeRequestQueue largeRequests,
             long arrivalNanos) {
+        this.largeRequests = largeRequests;
         this.route = route;
         this.client = client;
         this.parameters = parameters;
@@ -49,14 +59,29 @@ final class Exchange {
     }
 
     /** Runs the route's handler on the complete request. {@code queryId} is 0 unless it is a query. */
-    CompletableFuture<Reply> start(long queryId) {
+    CompletableFuture<Reply> start(long queryId, long timeoutNanos) {
         this.queryId = queryId;
-        return CompletableFuture.completedFuture(this)
-                .thenComposeAsync(
-                        _ -> abandonment.isDone()
-                                ? CompletableFuture.failedFuture(new CancellationException())
-                                : route.handler().handle(this),
-                        body.isLarge() ? bulkExecutor : Runnable::run);
+        if (!hasScans() || body.getByteCount() <= MAX_UNQUEUED_BODY_BYTES) {
+            return runHandler(CompletableFuture.completedFuture(this));
+        }
+        CompletableFuture<Exchange> turn = new CompletableFuture<>();
+        CompletableFuture<Reply> reply = runHandler(turn);
+        Cancellable entry = largeRequests.addRequest(
+                HEAP_TO_BODY_RATIO * body.getByteCount(), arrivalNanos + timeoutNanos, () -> turn.complete(this));
+        var _ = abandonment.thenRun(() -> turn.complete(this));
+        return reply.whenComplete((_, _) -> entry.cancel());
+    }
+
+    boolean hasScans() {
+        return QueryRoutes.takesScans(route);
+    }
+
+    private CompletableFuture<Reply> runHandler(CompletableFuture<Exchange> turn) {
+        return turn.thenComposeAsync(
+                _ -> abandonment.isDone()
+                        ? CompletableFuture.failedFuture(new CancellationException())
+                        : route.handler().handle(this),
+                body.isLarge() ? bulkExecutor : Runnable::run);
     }
 
     /** Cancels every tracked call, because the caller disconnected. */

@@ -44,6 +44,8 @@ public final class HttpServer implements AutoCloseable {
     // Its queue holds at most one task for each connection.
     private final ExecutorService bulkExecutor =
             Executors.newFixedThreadPool(BULK_THREAD_COUNT, new DefaultThreadFactory("http-bulk", /* daemon= */ true));
+    // As does this one's.
+    private final ExecutorService encodeExecutor;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Semaphore longLinePermits = new Semaphore(RequestLineLimit.MAX_LONG_LINE_COUNT);
     private final @Nullable Supplier<SslContext> tlsContext;
@@ -61,6 +63,9 @@ public final class HttpServer implements AutoCloseable {
                 Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
                 new DefaultThreadFactory("http", /* daemon= */ true),
                 Sockets.createIoHandlerFactory());
+        this.encodeExecutor = Executors.newFixedThreadPool(
+                Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
+                new DefaultThreadFactory("http-encode", /* daemon= */ true));
         this.context = new ServerContext(
                 limits,
                 new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),
@@ -68,6 +73,7 @@ public final class HttpServer implements AutoCloseable {
                 backend.getOutcomeRecorder(),
                 new ByteBudget(limits.maxBufferedBytes()),
                 new ByteBudget(limits.maxBufferedBytes() / 2),
+                encodeExecutor,
                 new LongAdder(),
                 metrics);
         metrics.registerGauge("http_connections", connectionCount::get);
@@ -138,6 +144,7 @@ public final class HttpServer implements AutoCloseable {
         }
         ioThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
         bulkExecutor.shutdownNow();
+        encodeExecutor.shutdownNow();
     }
 
     /** Ends each connection after its next reply, so that callers move. Call it when the backend starts to report unready. */

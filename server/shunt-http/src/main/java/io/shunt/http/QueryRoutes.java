@@ -24,6 +24,7 @@ final class QueryRoutes {
     static final String SWEEP_PATH = "/v1/sweep";
     static final String RECALL_PATH = "/v1/recall";
 
+    private static final String STORE_PATH = "/v1/scans";
     private static final String HOME_HEADER = "Shunt-Home";
     private static final int MAX_SAMPLED_ROW_COUNT = 32;
     private static final int RULE_ID_OVERHEAD_BYTES = 48;
@@ -40,7 +41,11 @@ final class QueryRoutes {
                 Route.createPost(SCREEN_PATH, TokenRole.CONTROLLER, exchange -> screenScans(exchange, backend)),
                 Route.createPost(SWEEP_PATH, TokenRole.CONTROLLER, QueryRoutes::sweepScans),
                 Route.createPost(RECALL_PATH, TokenRole.CONTROLLER, QueryRoutes::recallScans),
-                Route.createPost("/v1/scans", TokenRole.CONTROLLER, QueryRoutes::storeScans));
+                Route.createPost(STORE_PATH, TokenRole.CONTROLLER, QueryRoutes::storeScans));
+    }
+
+    static boolean takesScans(Route route) {
+        return route.path().equals(SCREEN_PATH) || route.path().equals(STORE_PATH);
     }
 
     private static CompletableFuture<Reply> screenScans(Exchange exchange, Backend backend) {

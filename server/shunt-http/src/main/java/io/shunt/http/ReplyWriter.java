@@ -21,16 +21,21 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Date;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one {@link Reply}. A small body has a {@code Content-Length}. A large one is produced a chunk at a time, each
- * after the socket took the previous one, so it is never whole in memory and other connections run in between.
+ * after the socket took the previous one, so it is never whole in memory and other connections run in between. The further chunks are
+ * encoded on another thread, because many large replies, or one whose code is not compiled yet, would delay the small ones.
  */
 final class ReplyWriter {
     private static final int CHUNK_BYTES = 64 << 10;
 
     private final Channel channel;
+    private final Executor encodeExecutor;
     private final Runnable onProgress;
     private final Runnable onFinished;
     private final HttpResponse head;
@@ -39,7 +44,8 @@ final class ReplyWriter {
     private boolean hasMoreParts = true;
 
     /** Produces the first chunk, so that an exception from a small body leaves the connection usable. */
-    ReplyWriter(Channel channel, Reply reply, Runnable onProgress, Runnable onFinished) {
+    ReplyWriter(Channel channel, Reply reply, Executor encodeExecutor, Runnable onProgress, Runnable onFinished) {
+        this.encodeExecutor = encodeExecutor;
         this.channel = channel;
         this.onProgress = onProgress;
         this.onFinished = onFinished;
@@ -95,20 +101,22 @@ final class ReplyWriter {
                 var _ = channel.close();
             } else if (hasMoreParts) {
                 // Netty polls the sockets before it runs a new timer, but runs new tasks for up to 1 s without a poll.
-                var _ = channel.eventLoop().schedule(this::writeNextChunk, 0, NANOSECONDS);
+                var _ = CompletableFuture.runAsync(this::fillBuffer, encodeExecutor)
+                        .whenComplete((_, failure) -> {
+                            var _ = channel.eventLoop().schedule(() -> writeNextChunk(failure), 0, NANOSECONDS);
+                        });
             } else {
                 channel.eventLoop().execute(onFinished);
             }
         });
     }
 
-    private void writeNextChunk() {
-        try {
-            fillBuffer();
+    private void writeNextChunk(@Nullable Throwable encodingFailure) {
+        if (encodingFailure == null) {
             writeChunk();
-        } catch (RuntimeException e) {
+        } else {
             // The status is already sent. The missing last chunk tells the caller that the body is incomplete.
-            channel.pipeline().fireExceptionCaught(e);
+            channel.pipeline().fireExceptionCaught(encodingFailure);
         }
     }
 }

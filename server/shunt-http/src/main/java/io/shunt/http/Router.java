@@ -14,6 +14,7 @@ import io.shunt.client.ShuntClient;
 import io.shunt.protocol.auth.RequestRates;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.Sha256;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import io.shunt.protocol.wire.TokenRole;
 import java.net.URI;
 import java.util.Comparator;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,13 @@ final class Router {
     private final Backend backend;
     private final HttpLimits limits;
     private final Executor bulkExecutor;
+    private final LargeRequestQueue largeRequests = new LargeRequestQueue(
+            System::nanoTime,
+            (delayNanos, task) -> {
+                var timer = ForkJoinPool.commonPool().schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+                return () -> timer.cancel(/* mayInterruptIfRunning= */ false);
+            },
+            Runtime.getRuntime().maxMemory());
     private final ByteBudget bodyBudget;
     private final Map<String, List<Route>> routesByPath;
     private final RequestRates requestRates;
@@ -112,6 +122,7 @@ final class Router {
                             request.headers(),
                             body,
                             bulkExecutor,
+                            largeRequests,
                             arrivalNanos),
                     GzipDecoder.isCompressed(request));
         } catch (ShuntException e) {

@@ -2,6 +2,7 @@ package io.shunt.http;
 
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.metrics.OutcomeRecorder;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What the connections of one server share. */
@@ -12,6 +13,7 @@ record ServerContext(
         OutcomeRecorder outcomes,
         ByteBudget replyBudget,
         ByteBudget screenReplyBudget,
+        Executor encodeExecutor,
         LongAdder activeRequestCount,
         Metrics metrics) {
     void countResponse(int status) {

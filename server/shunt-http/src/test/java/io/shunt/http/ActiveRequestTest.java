@@ -284,6 +284,7 @@ class ActiveRequestTest {
                 OutcomeRecorder.NONE,
                 new ByteBudget(0),
                 new ByteBudget(0),
+                Runnable::run,
                 new LongAdder(),
                 new Metrics());
         var channel = new EmbeddedChannel();

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpVersion;
@@ -17,13 +18,41 @@ import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ReplyWriterTest {
     private static final int PART_COUNT = 200;
+
+    @Test
+    void encodesOnlyTheFirstChunkOnTheConnectionsThread() {
+        var channel = new EmbeddedChannel();
+        Queue<Runnable> encodeTasks = new ArrayDeque<>();
+        var partCount = new AtomicInteger();
+        var isFinished = new AtomicBoolean();
+        var reply = new Reply(Reply.JSON_TYPE, 0, null, target -> () -> {
+            ((ByteArrayOutputStream) target).writeBytes(new byte[64 << 10]);
+            return partCount.incrementAndGet() < 3;
+        });
+
+        new ReplyWriter(channel, reply, encodeTasks::add, () -> {}, () -> isFinished.set(true))
+                .start(HttpVersion.HTTP_1_1, true);
+
+        for (int expectedCount = 1; expectedCount < 3; expectedCount++) {
+            channel.runPendingTasks();
+            assertThat(partCount).hasValue(expectedCount);
+            encodeTasks.remove().run();
+        }
+        channel.runPendingTasks();
+        channel.runPendingTasks();
+        assertThat(isFinished).isTrue();
+        channel.finishAndReleaseAll();
+    }
 
     @Test
     void letsItsThreadReadBetweenTheChunksForAFastReader() throws Exception {
@@ -59,7 +88,7 @@ class ReplyWriterTest {
                 channel.eventLoop()
                         .submit(() -> {
                             peer.getOutputStream().write("input".getBytes(US_ASCII));
-                            return new ReplyWriter(channel, reply, () -> {}, () -> {})
+                            return new ReplyWriter(channel, reply, Runnable::run, () -> {}, () -> {})
                                     .start(HttpVersion.HTTP_1_1, true);
                         })
                         .sync();

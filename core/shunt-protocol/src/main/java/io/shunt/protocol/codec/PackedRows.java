@@ -10,14 +10,14 @@ import java.util.RandomAccess;
 import java.util.function.IntFunction;
 
 /** An immutable copy of a list of encoded rows in one buffer: their end offsets, and then their bytes. Thread-safe. */
-final class PackedRows extends AbstractList<ByteString> implements RandomAccess {
+public final class PackedRows extends AbstractList<ByteString> implements RandomAccess {
     /** A row with many rule ids can have megabytes. */
     private static final int MAX_COPIED_ROW_BYTES = 64 << 10;
 
     private final ByteBuffer buffer;
     private final int size;
 
-    PackedRows(List<ByteString> rows, IntFunction<ByteBuffer> allocator) {
+    public PackedRows(List<ByteString> rows, IntFunction<ByteBuffer> allocator) {
         size = rows.size();
         buffer = allocator.apply(
                 Integer.BYTES * size + rows.stream().mapToInt(ByteString::size).sum());

@@ -8,8 +8,14 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.codec.PackedRows;
+import io.shunt.protocol.codec.ResultPages;
 import io.shunt.protocol.codec.ScanParser;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import io.shunt.protocol.wire.Failure;
+import io.shunt.protocol.wire.Request;
+import io.shunt.query.execution.ClientRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,13 +27,15 @@ final class ScanDecoder {
     private static final int PAGE_SCAN_COUNT = 512;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int MAX_SEARCHED_SCAN_COUNT = 8;
+    private static final int MAX_UNQUEUED_SCAN_COUNT = 1_000;
     private static final int DECODED_SCAN_OVERHEAD_BYTES = 500;
 
-    private final List<ByteString> payloads;
+    private List<ByteString> payloads;
     private final List<EncodedScan> scans;
     /** Stays empty while a search of the scans is cheaper. */
     private final Set<RowKey> keys;
 
+    private final long heapBytes;
     private int nextIndex;
 
     ScanDecoder(List<ByteString> payloads) {
@@ -39,10 +47,49 @@ final class ScanDecoder {
         this.payloads = payloads;
         this.keys = payloads.size() > MAX_SEARCHED_SCAN_COUNT ? new HashSet<>() : Set.of();
         this.scans = new ArrayList<>(payloads.size());
+        this.heapBytes = sumHeapBytes(payloads);
+    }
+
+    /**
+     * Returns what to retain of {@code request}, whose scans these are. If it will wait in {@code queue}, its scans move into one array, and the
+     * result keeps only enough of them to count as large.
+     */
+    ClientRequest packIfQueued(ClientRequest request, LargeRequestQueue queue) {
+        if (!isLarge() || !queue.isFull(request.deadlineNanos())) {
+            return request;
+        }
+        List<ByteString> leadingScans = payloads.subList(0, MAX_UNQUEUED_SCAN_COUNT + 1);
+        payloads = new PackedRows(payloads, ByteBuffer::allocate);
+        Request.Builder message = request.message().toBuilder();
+        if (message.hasScreen()) {
+            message.getScreenBuilder().clearScans().addAllScans(leadingScans);
+        } else {
+            message.getStoreBuilder().clearScans().addAllScans(leadingScans);
+        }
+        return new ClientRequest(
+                request.key(), message.build(), request.arrivalNanos(), request.deadlineNanos(), request.status());
+    }
+
+    /** Returns whether the request must wait for its turn in the {@link LargeRequestQueue}. */
+    boolean isLarge() {
+        return payloads.size() > MAX_UNQUEUED_SCAN_COUNT;
+    }
+
+    int getPayloadCount() {
+        return payloads.size();
+    }
+
+    /** Returns the heap that the scans take until they are decoded. */
+    long getPayloadBytes() {
+        return ResultPages.sumRowBytes(payloads);
     }
 
     /** Returns the heap that the request's bytes and the decoded scans take, without their new encoding. */
     long estimateHeapBytes() {
+        return heapBytes;
+    }
+
+    private static long sumHeapBytes(List<ByteString> payloads) {
         long bytes = 0;
         for (ByteString payload : payloads) {
             // A string with one character outside Latin-1 takes two bytes for each of its characters.
@@ -55,9 +102,10 @@ final class ScanDecoder {
     boolean decodePage(ScanParser parser) {
         int endIndex = Math.min(payloads.size(), nextIndex + PAGE_SCAN_COUNT);
         for (int byteCount = 0; nextIndex < endIndex && byteCount < PAGE_BYTES; nextIndex++) {
-            byteCount += payloads.get(nextIndex).size();
+            ByteString payload = payloads.get(nextIndex);
+            byteCount += payload.size();
             try {
-                EncodedScan scan = parser.canonicalize(payloads.get(nextIndex));
+                EncodedScan scan = parser.canonicalize(payload);
                 if (isNew(scan.key())) {
                     scans.add(scan);
                 }

@@ -8,6 +8,7 @@ import io.shunt.protocol.Pin;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.QueryTrace;
@@ -50,6 +51,7 @@ public final class ScreenExecution extends QueryExecution {
     private final PipelineFactory pipelines;
     private final PinRounds pins;
     private final Batcher batcher;
+    private final LargeRequestQueue largeRequests;
     private final ScanDecoder decoder;
     private final MemoryBudget.Reservation memory;
     private final ScreenMetrics metrics;
@@ -70,6 +72,7 @@ public final class ScreenExecution extends QueryExecution {
     private @Nullable Failure earlyFailure;
 
     private Cancellable nextPage = () -> {};
+    private Cancellable queueEntry = () -> {};
     private boolean decoded;
     private boolean writeStarted;
     /** The write has started, but its scans are held back. */
@@ -84,13 +87,16 @@ public final class ScreenExecution extends QueryExecution {
             PipelineFactory pipelines,
             PinRounds pins,
             Batcher batcher,
+            LargeRequestQueue largeRequests,
             ScreenMetrics metrics) {
-        super(request, tracker);
+        var scanDecoder = new ScanDecoder(request.message().getScreen().getScansList());
+        super(scanDecoder.packIfQueued(request, largeRequests), tracker);
+        this.largeRequests = largeRequests;
         this.pipelines = pipelines;
         this.pins = pins;
         this.batcher = batcher;
         this.metrics = metrics;
-        this.decoder = new ScanDecoder(request.message().getScreen().getScansList());
+        this.decoder = scanDecoder;
         this.memory = pipelines.createReservation(request.key());
     }
 
@@ -98,22 +104,37 @@ public final class ScreenExecution extends QueryExecution {
     protected void start(long nowNanos) {
         long timeoutNanos = request.getTimeoutNanos();
         batcher.schedulePin(timeoutNanos, nowNanos);
-        rowsDueNanos = batcher.scheduleRows(request.message().getScreen().getScansCount(), timeoutNanos, nowNanos);
-        memory.reserve(decoder.estimateHeapBytes());
+        rowsDueNanos = batcher.scheduleRows(decoder.getPayloadCount(), timeoutNanos, nowNanos);
+        memory.reserve(decoder.isLarge() ? decoder.getPayloadBytes() : decoder.estimateHeapBytes());
         versionCheckedNanos = nowNanos;
         pinRound = pins.getNextRound();
         requestPin(pins, this::onPinned);
-        decodeScans();
+        if (decoder.isLarge()) {
+            queueEntry = largeRequests.addRequest(
+                    decoder.estimateHeapBytes(), request.deadlineNanos(), () -> schedulePage(this::decodeFirstPage));
+        } else {
+            decodeScans();
+        }
         if (!isEnded()) {
             skipTicksUntil(getWriteDueNanos());
         }
+    }
+
+    private void decodeFirstPage() {
+        memory.release();
+        memory.reserve(decoder.estimateHeapBytes());
+        decodeScans();
+    }
+
+    private void schedulePage(Runnable step) {
+        nextPage = tracker.getPageScheduler().schedulePage(request, () -> runStep(step));
     }
 
     private void decodeScans() {
         decoded = decoder.decodePage(pipelines.getParser());
         Pin newestPin = pins.findNewestPin();
         if (!decoded) {
-            nextPage = tracker.getPageScheduler().schedulePage(request, () -> runStep(this::decodeScans));
+            schedulePage(this::decodeScans);
         } else if (pin != null) {
             startRows(pin, null);
         } else if (newestPin != null
@@ -371,6 +392,7 @@ public final class ScreenExecution extends QueryExecution {
         sendDeferredWrite();
         nextPage.cancel();
         memory.release();
+        queueEntry.cancel();
         if (group != null) {
             group.removeScreen(this);
         }

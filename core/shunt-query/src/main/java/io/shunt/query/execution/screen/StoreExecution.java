@@ -12,6 +12,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.codec.ScanParser;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LargeRequestQueue;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.StoreRequest;
@@ -42,26 +43,53 @@ public final class StoreExecution {
     private final Batcher batcher;
     private final ScanDecoder decoder;
     private final MemoryBudget.Reservation memory;
+    private final LargeRequestQueue largeRequests;
+    private final long heapBytes;
+    private Cancellable queueEntry = () -> {};
     private Cancellable pinTimeout = () -> {};
 
     /** Throws {@link ShuntException} if the request is past a limit. */
     public StoreExecution(
-            ClientRequest request, QueryTracker tracker, PipelineFactory pipelines, PinRounds pins, Batcher batcher) {
+            ClientRequest request,
+            QueryTracker tracker,
+            PipelineFactory pipelines,
+            PinRounds pins,
+            Batcher batcher,
+            LargeRequestQueue largeRequests) {
         StoreRequest store = request.message().getStore();
-        this.request = request;
+        this.decoder = new ScanDecoder(store.getScansList());
+        this.request = decoder.packIfQueued(request, largeRequests);
+        this.largeRequests = largeRequests;
         this.loop = tracker.getLoop();
         this.pageScheduler = tracker.getPageScheduler();
         this.parser = pipelines.getParser();
         this.pins = pins;
         this.batcher = batcher;
-        this.decoder = new ScanDecoder(store.getScansList());
         this.memory = pipelines.createReservation(request.key());
-        memory.reserve(decoder.estimateHeapBytes()
+        this.heapBytes = decoder.estimateHeapBytes()
                 + store.getSerializedSize()
-                + (long) store.getScansCount() * MemoryBudget.ROW_OVERHEAD_BYTES);
+                + (long) store.getScansCount() * MemoryBudget.ROW_OVERHEAD_BYTES;
+        memory.reserve(decoder.isLarge() ? decoder.getPayloadBytes() : heapBytes);
     }
 
     public void start() {
+        if (decoder.isLarge()) {
+            queueEntry = largeRequests.addRequest(
+                    heapBytes,
+                    request.deadlineNanos(),
+                    () -> pageScheduler.schedulePage(request, () -> runStep(this::decodeFirstPage)));
+        } else {
+            decodeScans();
+        }
+    }
+
+    private void decodeFirstPage() {
+        memory.release();
+        memory.reserve(heapBytes);
+        continueDecoding();
+    }
+
+    private void decodeScans() {
         runStep(() -> {
             Pin newestPin = pins.findNewestPin();
             if (!decoder.decodePage(parser)) {
@@ -78,7 +106,7 @@ public final class StoreExecution {
 
     private void continueDecoding() {
         if (loop.nanoTime() < request.deadlineNanos()) {
-            start();
+            decodeScans();
         } else {
             end(Failures.create(
                     ErrorCode.DEADLINE_EXCEEDED,
@@ -173,6 +201,7 @@ public final class StoreExecution {
 
     private void end(@Nullable Failure failure) {
         memory.release();
+        queueEntry.cancel();
         if (failure != null && isResend() && isOutsideRetention(failure)) {
             request.respond(Response.newBuilder()
                     .setFailure(failure.toBuilder()
