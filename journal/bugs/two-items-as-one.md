@@ -4,11 +4,11 @@
 
 **Cause.** Each input equals a valid one with another meaning.
 
-**Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. From matching version 6, each side of the party `Velmatek, Quorvane` also matches as a whole name. These are not refused:
+**Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. From matching version 6, each side of the party `Velmatek, Quorvane` also matches as a whole name, and each side of `ivory, rhino horn` as a whole description. A semicolon or line break counts like the comma. These are not refused:
 
 | Input | Why it is not refused |
 | --- | --- |
-| `["ivory, rhino horn"]` over HTTP or Java | Programs were told to use an array for one phrase, and the external contract accepts any phrase. The catalog cannot refuse it without also refusing the escaped cell. Matching each part would make `Horses, live` ban `live` |
+| `["ivory, rhino horn"]` over HTTP or Java | Programs were told to use an array for one phrase, and the external contract accepts any phrase. The catalog cannot refuse it without also refusing the escaped cell. Matching each part anywhere would make `Horses, live` ban `live`: as keywords, the 565 short HS descriptions with a comma or semicolon would then match 95 descriptions each instead of 1.4 |
 | The party `Velmatek, Quorvane` | It is the contract's `FAMILY, Given` |
 | `8471,41` typed with a decimal comma | The workbook stores the same bytes as for the existing code `8471.41` |
 

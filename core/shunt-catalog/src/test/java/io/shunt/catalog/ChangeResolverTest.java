@@ -184,6 +184,23 @@ class ChangeResolverTest {
     }
 
     @Test
+    void limitsCountCodePointsFromTheFinalization() {
+        String letter = Character.toString(0x20BB7);
+        Rule rule = createRule(letter.repeat(256), letter.repeat(512));
+        CatalogRequest change = CatalogCodec.encodeChange(RuleChange.of(List.of(rule), List.of()));
+        var unfinalized = TestCluster.createUnfinalized(1, 1);
+
+        unfinalized.assertRefused(change, ErrorCode.VERSION_CONFLICT, "finalize-upgrade");
+        unfinalized.finalizeUpgrade();
+        unfinalized.callSuccessfully(change);
+        assertThat(unfinalized.getRules(GetRules.newBuilder()).rules()).containsExactly(rule);
+        assertRefused(
+                RuleChange.of(List.of(createRule("long", letter.repeat(513))), List.of()),
+                ErrorCode.INVALID_ARGUMENT,
+                "length=513");
+    }
+
+    @Test
     void truncatedListNeedsAConfirmationAlsoAfterAnEdit() {
         Rule list = createList("list", "Velmatek", 4_000);
         upsertRules(list);

@@ -36,7 +36,7 @@ final class DerivedNames {
     static void forEachName(String name, MatchingVersion version, BiConsumer<String, NameScope> action) {
         if (version.isAtLeast(MatchingVersion.V6)) {
             addWithoutInitials(name, action);
-            listCommaSeparatedNames(name).forEach(section -> action.accept(section, NameScope.WHOLE_NAME));
+            listSeparatedNames(name).forEach(section -> action.accept(section, NameScope.WHOLE_NAME));
         }
         boolean mayHaveAliases = mayHaveAliasMarker(name);
         if (mayHaveAliases || mayHaveAside(name) || mayHaveArticle(name)) {
@@ -69,12 +69,13 @@ final class DerivedNames {
     }
 
     /** "Velmatek, Quorvane" may be two names, whereas the case of "TARVELLI, Osvin" shows one. */
-    private static List<String> listCommaSeparatedNames(String name) {
-        if (!ItemParts.containsAny(name, ",，")) {
-            return List.of();
-        }
-        String[] sections = COMMA.split(name, -1);
-        if (sections.length == 2 && !hasLowerCase(sections[0]) && hasLowerCase(sections[1])) {
+    private static List<String> listSeparatedNames(String name) {
+        String[] sections = ItemParts.splitList(name);
+        if (sections.length == 1
+                || (sections.length == 2
+                        && ItemParts.containsAny(name, ",，")
+                        && !hasLowerCase(sections[0])
+                        && hasLowerCase(sections[1]))) {
             return List.of();
         }
         List<String> names = Stream.of(sections)

@@ -313,7 +313,9 @@ final class FieldText {
             steps.addSteps(1 + reading.length() / 4 + reading.countCommas() * (end - start));
             if (kind == Terms.PARTY
                     ? scope.matches(reading, forms.textLength, phrases, start, end, version)
-                    : reading.contains(phrases, start, end)) {
+                    : scope == NameScope.WHOLE_NAME
+                            ? reading.findMatchEnd(0, phrases, start + 1, end) == reading.length()
+                            : reading.contains(phrases, start, end)) {
                 return true;
             }
         }

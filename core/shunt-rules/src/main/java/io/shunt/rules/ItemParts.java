@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 /** Finds the names or keywords in a list item that may hold several, as "Parts of an item" in docs/matching-specification.md defines. */
 final class ItemParts {
     private static final String SEPARATORS = "|｜/／";
+    /** These may separate the items of a list that a program has sent as one. */
+    private static final String LIST_SEPARATORS = ",，;；、•\t\n\r";
+
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("[" + LIST_SEPARATORS + "]");
+    private static final int MIN_SEPARATE_KEYWORD_LENGTH = 3;
     private static final Pattern BAR = Pattern.compile("[|｜]");
 
     /**
@@ -52,6 +57,22 @@ final class ItemParts {
             }
         }
         return List.copyOf(parts);
+    }
+
+    static String[] splitList(String item) {
+        return containsAny(item, LIST_SEPARATORS) ? LIST_SEPARATOR.split(item, -1) : new String[] {item};
+    }
+
+    /** "ivory, rhino horn" may be two keywords, but "Horses, live" is one, so each matches only as a whole description. */
+    static List<String> listSeparatedKeywords(String item) {
+        if (!containsAny(item, LIST_SEPARATORS + "/／")) {
+            return List.of();
+        }
+        List<String> keywords = Stream.of(splitList(item))
+                .flatMap(ItemParts::splitSides)
+                .filter(text -> getPlainReading(text).countLetters(0) >= MIN_SEPARATE_KEYWORD_LENGTH)
+                .toList();
+        return keywords.size() > 1 ? keywords : List.of();
     }
 
     static Stream<String> splitSides(String name) {

@@ -184,6 +184,11 @@ final class Phrases {
     private void addPart(RuleField field, String part) {
         if (field != RuleField.PARTY) {
             addSpellings(field, part);
+            if (version.isAtLeast(MatchingVersion.V6)) {
+                ItemParts.listSeparatedKeywords(part).stream()
+                        .flatMap(keyword -> Stream.of(NormalizedText.createReadings(keyword)))
+                        .forEach(reading -> addPhrase(NameScope.WHOLE_NAME.markPhrase(reading.toString())));
+            }
             return;
         }
         addParty(part, NameScope.TOKENS);

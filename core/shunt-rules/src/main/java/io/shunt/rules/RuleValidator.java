@@ -6,6 +6,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.protocol.codec.ScanCodec;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks rules. {@link RuleIndex} accepts exactly the rules that pass. */
@@ -18,6 +19,8 @@ public final class RuleValidator {
     private static final Pattern SOURCE_NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._-]{0,63}");
 
     private static final Pattern NA_OR_ID = Pattern.compile("(?i)NA|ID");
+
+    private static final String LONG_TEXT_FEATURE = "a text whose UTF-16 code units exceed its limit";
 
     private RuleValidator() {}
 
@@ -43,10 +46,36 @@ public final class RuleValidator {
         }
     }
 
-    /** Returns whether a {@code un_number} of the valid {@code conditions} starts with NA or ID, which release 0.5.0 cannot compile. */
-    public static boolean hasNaOrIdNumber(Conditions conditions) {
-        return conditions.unNumber().stream()
-                .anyMatch(item -> NA_OR_ID.matcher(item).find());
+    /** Names what release 0.5.0 cannot compile in the valid {@code rule}, or returns null. */
+    public static @Nullable String findGatedFeature(Rule rule) {
+        return rule.id().length() > MAX_ID_LENGTH || rule.note().length() > MAX_NOTE_LENGTH
+                ? LONG_TEXT_FEATURE
+                : findGatedFeature(rule.conditions());
+    }
+
+    /** Like {@link #findGatedFeature(Rule)}, for a {@code where}. */
+    public static @Nullable String findGatedFeature(Conditions conditions) {
+        if (conditions.unNumber().stream()
+                .anyMatch(item -> NA_OR_ID.matcher(item).find())) {
+            return "a un_number with NA or ID";
+        }
+        boolean hasLongItem = Stream.of(
+                        conditions.party(),
+                        conditions.exceptParty(),
+                        conditions.keyword(),
+                        conditions.hsPrefix(),
+                        conditions.origin(),
+                        conditions.destination(),
+                        conditions.unNumber(),
+                        conditions.missing())
+                .flatMap(List::stream)
+                .anyMatch(item -> item.length() > MAX_ITEM_LENGTH);
+        return hasLongItem ? LONG_TEXT_FEATURE : null;
+    }
+
+    /** The limits of a rule count code points. */
+    public static int countCharacters(String text) {
+        return text.codePointCount(0, text.length());
     }
 
     static CompiledConditions compile(Rule rule, List<String> scorerNames) {
@@ -92,8 +121,9 @@ public final class RuleValidator {
     }
 
     static void validateText(RuleField field, String text, int maxLength) {
-        if (text.length() > maxLength) {
-            throw field.createError(text, "has length=%d, expected at most %d".formatted(text.length(), maxLength));
+        if (countCharacters(text) > maxLength) {
+            throw field.createError(
+                    text, "has length=%d, expected at most %d".formatted(countCharacters(text), maxLength));
         }
         // UTF-8 cannot encode an unpaired surrogate, so the stored rule would differ from this one.
         int index = ScanCodec.findUnpairedSurrogate(text);

@@ -129,6 +129,9 @@ class MatchingVersion6Test {
             tokens | Quorvane Precision Metals Works | Quorvane Precision Metals
             tokens | Velmatek, Quorvane | OOO Velmatek
             tokens | Velmatek, Quorvane, Brindle Metals | Brindle Metals Ltd
+            tokens | VELMATEK; Quorvane | Quorvane Ltd
+            keyword | ivory, rhino horn | IVORY
+            keyword | ivory/rhino horn | Rhino-horn.
             tokens | TARVELLI, Osvin P. | Osvin Tarvelli
             tokens | Osvin P. Tarvelli & Sons Ltd | Osvin Tarvelli and Sons
             tokens | Osvin Tarvelli | Tarvelli, Sheikh Osvin
@@ -163,6 +166,8 @@ class MatchingVersion6Test {
             tokens | General M Trading | Norte General Trading
             tokens | Velma | Velmasa
             tokens | Prov | Provinc
+            keyword | Horses, live | live bait
+            keyword | 2,4-Dinitrophenol | 4-Dinitrophenol
             missing | un_number | NA 1993
             tokens | ING Bank | Norte Bank
             tokens | Fund II | Fund
@@ -269,6 +274,24 @@ class MatchingVersion6Test {
                                 .unNumber(drawText(random, "UN|Class|PI|3480|965|9|1.4|5|kg| | |, |&#32;|-", 5))
                                 .build())
                         .limit(8_000)
+                        .toList());
+    }
+
+    @Test
+    void agreesWithTheCheckerAndKeepsEveryMatchOfListedItems() {
+        var random = new Random(6);
+        String pieces = "ivory|HORN|Mörvik|象牙|a|4|&| | |, |,|; |/|\n|•|-";
+        List<Rule> rules = new ArrayList<>();
+        while (rules.size() < 120) {
+            String item = drawText(random, "ivory|HORN", 1) + drawText(random, pieces, 4);
+            rules.add(createRule("rule-" + (100 + rules.size()), drawText(random, "keyword|tokens", 1), item));
+        }
+        assertWidening(
+                rules,
+                Stream.generate(() -> drawText(random, pieces + "|M?rvik", 3))
+                        .map(text ->
+                                createScan().shipper(text).description(text).build())
+                        .limit(200)
                         .toList());
     }
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** Expands a {@code party} or {@code keyword} item into the spellings that docs/matching-specification.md defines. */
 final class ItemSpellings {
+    private static final String LIST_SEPARATORS = "\t\n\r,;•、，；";
     private static final Pattern BAR = Pattern.compile("[|｜]");
     private static final Pattern ABBREVIATION = Pattern.compile("(?:^|[(（])\\h*"
             + WordLists.toRegex(WordLists.ABBREVIATIONS) + "\\h*(?:[)）]|\\z)|^\\h*[Oo](?:[Üü]|[Uu]\\u0308)(?!\\p{L})");
@@ -44,6 +45,20 @@ final class ItemSpellings {
                 .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text))));
     }
 
+    /** Returns the readings that match only as a whole description. */
+    static Stream<Text> parseListedKeywords(String item, int matchingVersion) {
+        return NaiveDecodings.listDecodings(item, matchingVersion)
+                .filter(_ -> matchingVersion >= 6)
+                .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text)))
+                .map(part -> NaiveCodes.splitText(part, LIST_SEPARATORS).stream()
+                        .flatMap(section -> splitSides(section).stream())
+                        .filter(side -> Text.parsePlain(side).getLength() >= 3)
+                        .toList())
+                .filter(keywords -> keywords.size() >= 2)
+                .flatMap(List::stream)
+                .flatMap(keyword -> Text.parseReadings(keyword).stream());
+    }
+
     /** Returns what {@code item} and its derived names are compared as. */
     static Stream<PartyPattern> parseParty(String item, NameMatch match, int matchingVersion) {
         List<String> names = new ArrayList<>();
@@ -53,7 +68,7 @@ final class ItemSpellings {
                 .forEach(part -> {
                     names.add(part);
                     if (matchingVersion >= 6) {
-                        wholeNames.addAll(listCommaSeparatedNames(part));
+                        wholeNames.addAll(listSeparatedNames(part));
                         addWithoutInitials(part, names, wholeNames);
                     }
                     for (String shortName : listShortNames(part)) {
@@ -109,12 +124,12 @@ final class ItemSpellings {
         }
     }
 
-    private static List<String> listCommaSeparatedNames(String part) {
-        if (part.matches("[^,，\\p{IsLowercase}]*[,，][^,，]*\\p{IsLowercase}[^,，]*")) {
+    private static List<String> listSeparatedNames(String part) {
+        if (part.matches("[^#\\p{IsLowercase}]*[,，][^#]*\\p{IsLowercase}[^#]*".replace("#", LIST_SEPARATORS))) {
             return List.of();
         }
         List<String> names = new ArrayList<>();
-        for (String section : NaiveCodes.splitText(part, ",，")) {
+        for (String section : NaiveCodes.splitText(part, LIST_SEPARATORS)) {
             Text reading = Text.parsePlain(section);
             Text core = PartyName.findCore(reading);
             if (core.getLength() >= 5

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of one rule or filter, tested one after another as docs/matching-specification.md states them. */
@@ -20,11 +21,17 @@ record NaiveConditions(
         Conditions source,
         List<PartyPattern> parties,
         List<String> exemptNames,
-        List<Text> keywords,
+        List<Keyword> keywords,
         List<String> hsPrefixes,
         List<String> unNumbers) {
 
     private static final UnicodeSet PUNCTUATION = new UnicodeSet("[:P:]").freeze();
+
+    record Keyword(Text text, boolean isWholeField) {
+        boolean occursIn(Text field) {
+            return field.contains(text) && (!isWholeField || field.getLength() == text.getLength());
+        }
+    }
 
     static NaiveConditions parse(Conditions conditions, int matchingVersion) {
         return new NaiveConditions(
@@ -36,7 +43,11 @@ record NaiveConditions(
                         .map(NaiveConditions::foldExemptName)
                         .toList(),
                 conditions.keyword().stream()
-                        .flatMap(item -> ItemSpellings.parseKeyword(item, matchingVersion))
+                        .flatMap(item -> Stream.concat(
+                                ItemSpellings.parseKeyword(item, matchingVersion)
+                                        .map(text -> new Keyword(text, /* isWholeField= */ false)),
+                                ItemSpellings.parseListedKeywords(item, matchingVersion)
+                                        .map(text -> new Keyword(text, /* isWholeField= */ true))))
                         .toList(),
                 conditions.hsPrefix().stream().map(NaiveCodes::keepDigits).toList(),
                 conditions.unNumber().stream()
@@ -59,9 +70,9 @@ record NaiveConditions(
                 && reachesMinScore(scores);
     }
 
-    private static boolean hasKeyword(ParsedScan parsed, Text keyword) {
-        return parsed.description().stream().anyMatch(text -> text.contains(keyword))
-                || parsed.descriptionLattices().stream().anyMatch(lattice -> lattice.hasKeyword(keyword));
+    private static boolean hasKeyword(ParsedScan parsed, Keyword keyword) {
+        return parsed.description().stream().anyMatch(keyword::occursIn)
+                || parsed.descriptionLattices().stream().anyMatch(lattice -> lattice.hasKeyword(keyword.text()));
     }
 
     private boolean hasParty(ParsedParty field, PartyPattern name) {

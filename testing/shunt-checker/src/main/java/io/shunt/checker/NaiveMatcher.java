@@ -59,7 +59,11 @@ public final class NaiveMatcher {
         NaiveConditions conditions = entry.conditions();
         boolean isKeyed = (conditions.source().match() != NameMatch.FUZZY
                         && addUnderKeys(byParty, conditions.parties(), PartyPattern::getKey, entry))
-                || addUnderKeys(byKeyword, conditions.keywords(), Text::characters, entry)
+                || addUnderKeys(
+                        byKeyword,
+                        conditions.keywords(),
+                        keyword -> keyword.text().characters(),
+                        entry)
                 || addUnderKeys(byUnNumber, conditions.unNumbers(), number -> number, entry)
                 || addUnderKeys(byHsPrefix, conditions.hsPrefixes(), prefix -> prefix, entry)
                 || addUnderKeys(byOrigin, conditions.source().origin(), NaiveMatcher::foldCountry, entry)

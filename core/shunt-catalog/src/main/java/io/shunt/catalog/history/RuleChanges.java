@@ -272,8 +272,9 @@ public final class RuleChanges {
         if (!entry.after().isEmpty()) {
             Rule rule = CatalogCodec.decodeRule(entry.after());
             sizes.addRule(rule, entry.after());
-            if (RuleValidator.hasNaOrIdNumber(rule.conditions())) {
-                FeatureGate.V0_6.requireOpen(state.topology(), "a un_number with NA or ID");
+            String feature = FeatureGate.V0_6.isOpen(state.topology()) ? null : RuleValidator.findGatedFeature(rule);
+            if (feature != null) {
+                FeatureGate.V0_6.requireOpen(state.topology(), feature);
             }
             if (!isStoredRule) {
                 RuleValidator.validateNewItems(
@@ -334,9 +335,10 @@ public final class RuleChanges {
     }
 
     private static void checkLength(String name, String value, int maxLength) {
-        if (value.length() > maxLength) {
+        int characterCount = RuleValidator.countCharacters(value);
+        if (characterCount > maxLength) {
             throw ShuntException.invalidArgument(
-                    "%s has %d characters, expected at most %d".formatted(name, value.length(), maxLength));
+                    "%s has %d characters, expected at most %d".formatted(name, characterCount, maxLength));
         }
     }
 }

@@ -86,7 +86,7 @@ public final class RuleJson {
         String item = input.readRequiredString();
         try {
             // RuleValidator refuses a longer item.
-            if (item.length() <= RuleValidator.MAX_ITEM_LENGTH) {
+            if (RuleValidator.countCharacters(item) <= RuleValidator.MAX_ITEM_LENGTH) {
                 ListCell.checkString(field, item);
             }
         } catch (ShuntException e) {

@@ -190,8 +190,11 @@ public final class SweepExecution extends QueryExecution {
                 .checkStationsKnown(
                         ScanCodec.decodeTime(query.getFrom()), tracker.getLoop().wallTimeMillis());
         ClusterState state = pin.topology().getState();
-        if (!FeatureGate.V0_6.isOpen(state) && RuleValidator.hasNaOrIdNumber(RuleCodec.decode(query.getWhere()))) {
-            FeatureGate.V0_6.requireOpen(state, "a un_number with NA or ID");
+        String feature = FeatureGate.V0_6.isOpen(state)
+                ? null
+                : RuleValidator.findGatedFeature(RuleCodec.decode(query.getWhere()));
+        if (feature != null) {
+            FeatureGate.V0_6.requireOpen(state, feature);
         }
         Snapshot active = query.getRecall().hasStep()
                 ? Snapshot.ofJob(query.getRecall().getStep().getSnapshot(), pin)
