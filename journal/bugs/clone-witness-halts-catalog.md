@@ -14,4 +14,4 @@
 
 **Tests.** `UnrelatedWitnessTest` runs every case with a clone too, and has one for a successor.
 
-**Limits.** A clone in a separate network with the same addresses still looks like a successor. A cluster that was itself restored accepts a node with its sibling's record once its own topology is newer, because that record could be its predecessor's.
+**Later.** A clone with the same addresses still looked like a successor, and a restored cluster accepted its sibling's disks. A [cluster id](restored-cluster-accepts-foreign-disk.md) fixed both.

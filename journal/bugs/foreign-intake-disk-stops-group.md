@@ -8,6 +8,6 @@
 
 **Test.** `UnrelatedWitnessTest.nodeRefusesTheTopologyOfALaterGenerationToo`.
 
-**Limit.** A catalog is exempt between a forced recovery and `catalog accept-loss`. It can have other ids than its own silent nodes, and nothing tells those from a foreign one.
+**Later.** The exemption between a forced recovery and `catalog accept-loss` was [removed](restored-cluster-accepts-foreign-disk.md).
 
 **Cost.** Such a silent node needs an empty disk if it returns only after `accept-loss`, and no backup was restored.

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.pin.Positions;
-import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
@@ -258,7 +258,8 @@ public final class GenerationSwitch {
         return announced.getGeneration().getNumber() > getGeneration().getNumber()
                 && (own.getEpoch() == 0
                         || announced.getCatalogId() == own.getCatalogId()
-                        || (Lineages.getOriginalCatalogId(announced) == Lineages.getOriginalCatalogId(own)
+                        || (ClusterIdentities.continuesCluster(
+                                        ClusterIdentities.getIdentity(announced), ClusterIdentities.getIdentity(own))
                                 && announced.getEpoch() > own.getEpoch()));
     }
 

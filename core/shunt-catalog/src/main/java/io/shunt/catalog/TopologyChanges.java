@@ -4,6 +4,7 @@ import io.shunt.api.ShuntException;
 import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.placement.ReplicaPlacement;
 import io.shunt.catalog.recovery.RevokedTokens;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
@@ -302,6 +303,7 @@ public final class TopologyChanges {
             // That recovery could not ask the intake nodes for a retention that it had lost.
             RetentionIncreases.markUnconfirmed(topology);
         }
+        ClusterIdentities.storeClusterId(topology);
     }
 
     private void createToken(TokenGrant grant) {

@@ -4,6 +4,7 @@ import static io.shunt.catalog.TestCluster.createMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
@@ -17,9 +18,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupAdoptionTest {
-    private final TestCluster cluster = new TestCluster(3, 1);
+    private TestCluster cluster = new TestCluster(3, 1);
 
     @Test
     void startsAGroupOnceAReadQuorumIsReady() {
@@ -36,9 +39,13 @@ class GroupAdoptionTest {
         assertThat(pinTopology().getEmptyGroupIdsList()).isEmpty();
     }
 
-    /** The witnesses' record may predate the group's start. */
-    @Test
-    void takesNoGroupAsEmptyAfterARecovery() {
+    /** The witnesses' record may predate the group's start, unless that is planned first. */
+    @ParameterizedTest
+    @CsvSource({"true, false, true", "true, true, false", "false, false, false"})
+    void keepsAGroupEmptyAfterARecoveryOnlyIfNoStartCanBeLost(boolean isFinalized, boolean isForced, boolean isEmpty) {
+        if (!isFinalized) {
+            cluster = TestCluster.createUnfinalized(3, 1);
+        }
         cluster.upsert("first");
         addStation();
         assertThat(pinTopology().getEmptyGroupIdsList()).containsExactly(1);
@@ -46,8 +53,31 @@ class GroupAdoptionTest {
         cluster.nodeById.values().forEach(node -> node.crash());
         cluster.log.commands.clear();
         List.copyOf(cluster.nodeById.keySet()).forEach(cluster::start);
+        if (isForced) {
+            pinTopology();
+            cluster.forceRecovery(TestCluster.ADMIN);
+        }
 
         assertThat(pinTopology().getGroupsList()).hasSize(2);
+        assertThat(pinTopology().getEmptyGroupIdsList().contains(1)).isEqualTo(isEmpty);
+    }
+
+    @Test
+    void confirmsNoWriteToAGroupUntilMostWitnessesHaveRecordedItsStart() {
+        addStation();
+        pinTopology();
+        Cancellable hold = cluster.network.hold((_, _, envelope) -> envelope.hasWitness());
+        List.of("intake-1", "intake-2").forEach(id -> cluster.readyGroupIdsByNodeId.put(id, Set.of(1)));
+
+        assertThat(pinTopology().getStartedGroupIdsList()).contains(1);
+        assertThat(pinTopology().getEmptyGroupIdsList()).containsExactly(1);
+
+        cluster.nodeById.values().forEach(node -> node.crash());
+        hold.cancel();
+        cluster.readyGroupIdsByNodeId.clear();
+        cluster.restartOnLog(List.of(), List.of());
+
+        assertThat(pinTopology().getStartedGroupIdsList()).contains(1);
         assertThat(pinTopology().getEmptyGroupIdsList()).isEmpty();
     }
 

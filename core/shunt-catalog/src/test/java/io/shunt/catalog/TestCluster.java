@@ -75,6 +75,7 @@ public final class TestCluster {
     final Map<String, TopologySubscription> subscriptionById = new TreeMap<>();
     final Map<String, CatalogClient> clientById = new TreeMap<>();
     final Map<String, CatalogReplica> replicaById = new TreeMap<>();
+    final Map<String, CatalogWitness> witnessById = new TreeMap<>();
     final Map<String, WitnessStore> witnessStoreById = new TreeMap<>();
     final Map<String, Set<Integer>> readyGroupIdsByNodeId = new TreeMap<>();
     final ClusterState.Builder clusterFile =
@@ -258,6 +259,7 @@ public final class TestCluster {
         if (role != NodeRole.CATALOG) {
             CatalogWitness witness = createWitness(context);
             components.add(witness);
+            witnessById.put(nodeId, witness);
             if (role == NodeRole.COORDINATOR) {
                 clientById.get(nodeId).setAnnouncementListener(witness::recordAnnouncedTopology);
             }

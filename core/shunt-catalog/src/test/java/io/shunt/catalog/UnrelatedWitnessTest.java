@@ -3,6 +3,7 @@ package io.shunt.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.catalog.witness.WitnessStore;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -57,9 +58,20 @@ class UnrelatedWitnessTest {
         store.writeRecord(record.build());
     }
 
+    /** A restore after a forced recovery without records takes over the disks of its backup's cluster. */
+    private void addPredecessor() throws IOException {
+        WitnessStore store = cluster.witnessStoreById.get("rule-0");
+        WitnessRecord.Builder record = store.readRecord().toBuilder();
+        ClusterIdentities.addPredecessor(
+                record.getTopologyBuilder(),
+                cluster.topologyById.get("catalog-0").getState());
+        store.writeRecord(record.build());
+    }
+
     @Test
     void recordOfARestoredCatalogOnTheSameMachinesStopsTheCatalog() throws IOException {
         setRestoredRecord("");
+        addPredecessor();
 
         cluster.restart("rule-0");
         var _ = cluster.startCall(TestCluster.createUpsert("coral"));

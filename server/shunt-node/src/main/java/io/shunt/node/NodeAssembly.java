@@ -410,6 +410,10 @@ public final class NodeAssembly implements Component {
         if (joinRefusal != null) {
             return joinRefusal;
         }
+        if (witness != null && witness.hasConflict()) {
+            // The other components only wait for the topology that it has refused.
+            return witness.getUnreadyReason();
+        }
         String nodeId = LoopIds.getNodeId(context.nodeId());
         if (topology.findMember(nodeId) == null) {
             return "not a member of the cluster; add it with: shunt node add " + nodeId;

@@ -13,6 +13,7 @@ import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.catalog.scorer.ScorerUsage;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.RetentionIncreases;
@@ -214,7 +215,8 @@ public final class Backups {
                     ErrorCode.PERMISSION_DENIED,
                     "require_approval=true, and this catalog has lost no rules that a restore would bring back; turn the setting off first");
         }
-        if (highestVersion > 0 && Lineages.getOriginalCatalogId(current) != Lineages.getOriginalCatalogId(backup)) {
+        if (highestVersion > 0
+                && ClusterIdentities.getOriginalCatalogId(current) != ClusterIdentities.getOriginalCatalogId(backup)) {
             throw new ShuntException(
                     ErrorCode.VERSION_CONFLICT,
                     "the backup is of another catalog, and this cluster has used the versions up to %d for other rules; restore it into a new cluster, and export its rules there"
@@ -271,7 +273,9 @@ public final class Backups {
     private static boolean hasSurvivors(ClusterState current, long backupEpoch, long backupVersion) {
         CatalogLineage lineage = current.getLineage();
         return lineage.getIsForced()
-                || (backupVersion <= lineage.getHighestVersion() && backupEpoch <= lineage.getHighestEpoch());
+                || (backupVersion <= lineage.getHighestVersion()
+                        && backupEpoch <= lineage.getHighestEpoch()
+                        && !Lineages.hasSkippedEpoch(current, backupEpoch));
     }
 
     private static ShuntException createMissingFloorError() {
@@ -298,10 +302,11 @@ public final class Backups {
             }
             if (lineage.getIsForced()) {
                 if (!retiresStations(current, backup)) {
-                    restoreStations(next, backup);
+                    restoreStations(next, backup, wallTimeMillis);
                 }
                 Lineages.continueLineage(next, backup, backupVersion, backupVersion);
                 next.getLineageBuilder().setIsForced(true);
+                adoptDisks(next, current, backup);
             }
             ScorerChanges.restoreScorers(next, backup);
             return SettingChanges.restoreSettings(current, next.build(), backup, wallTimeMillis);
@@ -317,7 +322,7 @@ public final class Backups {
             topology.setRetentionMillis(backup.getRetentionMillis());
         }
         if (!isBackupKnown && !retiresStations(current, backup)) {
-            restoreStations(topology, backup);
+            restoreStations(topology, backup, wallTimeMillis);
         }
         if (!isBackupKnown) {
             ScorerChanges.restoreScorers(topology, backup);
@@ -326,13 +331,15 @@ public final class Backups {
         // The floor is a guess. As in a forced recovery, a right clock exceeds every lost number.
         topology.getLineageBuilder()
                 .setVersionFloor(Math.max(topology.getLineage().getVersionFloor(), wallTimeMillis));
+        adoptDisks(topology, current, backup);
         if (lineage.getAwaitsRestore()) {
             RetentionIncreases.markUnconfirmed(topology);
         }
         // Without a record of the backup's catalog, either every disk is new, or one may have the scans of a station
         // that followed the
         // backup.
-        boolean hasRecord = Lineages.getOriginalCatalogId(current) == Lineages.getOriginalCatalogId(backup);
+        boolean hasRecord =
+                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup);
         boolean mayLackScans = lineage.getAwaitsRestore() || (!hasRecord && backup.getStartedGroupIdsCount() > 0);
         // The cluster file may only be out of date, and an omitted station may still have scans.
         if (mayLackScans || retiresStations(current, backup)) {
@@ -346,6 +353,13 @@ public final class Backups {
         return isBackupKnown || lineage.getAwaitsRestore()
                 ? next
                 : SettingChanges.restoreSettings(current, next, backup, wallTimeMillis);
+    }
+
+    /** Only a node that the start of {@code current} has not surveyed can still have a disk of the backup's cluster. */
+    private static void adoptDisks(ClusterState.Builder restored, ClusterState current, ClusterState backup) {
+        if (current.getLineage().getHasUnknownPredecessor() || restored.getMembersCount() > current.getMembersCount()) {
+            ClusterIdentities.addPredecessor(restored, backup);
+        }
     }
 
     /**
@@ -371,7 +385,7 @@ public final class Backups {
     }
 
     /** A cluster file has the groups of the first stations only. On other machines, the backup's groups hold no scans. */
-    private static void restoreStations(ClusterState.Builder topology, ClusterState backup) {
+    private static void restoreStations(ClusterState.Builder topology, ClusterState backup, long wallTimeMillis) {
         List<Member> intakeNodes = new Topology(backup).getMembers(NodeRole.INTAKE);
         Topology current = new Topology(topology.build());
         List<Member> missingNodes = intakeNodes.stream()
@@ -382,18 +396,31 @@ public final class Backups {
         // A forced recovery may have taken a group from the cluster file while its members were down.
         Predicate<ReplicaGroup> isProvisional = group ->
                 lineage.getAwaitsRestore() || (lineage.getIsForced() && !current.isGroupStarted(group.getId()));
+        // A recovery may also have found only older records of the backup's own cluster.
+        boolean hasOlderRecords =
+                ClusterIdentities.getClusterId(current.getState()) == ClusterIdentities.getClusterId(backup);
+        Predicate<ReplicaGroup> isStale = group -> hasOlderRecords
+                && backup.getGroupsList().stream().anyMatch(stored -> GroupChanges.isLaterConfiguration(stored, group));
+        Predicate<ReplicaGroup> isReplaceable = isProvisional.or(isStale);
         // Surviving disks need the later configuration of a group. New disks keep the one that they have started.
         List<ReplicaGroup> groups = backup.getGroupsList().stream()
                 .map(stored -> topology.getGroupsList().stream()
                         .filter(group -> GroupChanges.isLaterConfiguration(group, stored)
-                                || (!isProvisional.test(group) && GroupChanges.isLaterConfiguration(stored, group)))
+                                || (!isReplaceable.test(group) && GroupChanges.isLaterConfiguration(stored, group)))
                         .findFirst()
                         .orElse(stored))
                 .toList();
         // Surviving disks have the backup's groups even if the cluster file's were generated again.
-        if (hasSameNodes && topology.getGroupsList().stream().allMatch(isProvisional.or(groups::contains))) {
+        if (hasSameNodes && topology.getGroupsList().stream().allMatch(isReplaceable.or(groups::contains))) {
+            if (topology.getGroupsList().stream().anyMatch(isStale)) {
+                // Its former members may have confirmed scans since the recovery.
+                topology.getLineageBuilder()
+                        .setStationsLostAtMillis(Math.max(lineage.getStationsLostAtMillis(), wallTimeMillis));
+            }
             topology.addAllMembers(missingNodes).clearGroups().addAllGroups(groups);
         }
+        // The backup may have another group under the id of an empty one.
+        topology.clearEmptyGroupIds();
         TopologyChanges.placeNewStations(topology);
         Topology restored = new Topology(topology.build());
         backup.getClosedStationsList().stream()

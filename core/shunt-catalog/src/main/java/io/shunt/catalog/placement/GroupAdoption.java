@@ -7,6 +7,7 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.EpochTurns;
 import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.pin.Positions;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Component;
@@ -145,10 +146,11 @@ public final class GroupAdoption implements Component {
                 && next.getGroupsList().equals(topology.getState().getGroupsList())) {
             return null;
         }
-        next.addAllStartedGroupIds(groupIds).clearEmptyGroupIds();
-        topology.getState().getEmptyGroupIdsList().stream()
-                .filter(groupId -> !groupIds.contains(groupId))
-                .forEach(next::addEmptyGroupIds);
+        next.addAllStartedGroupIds(groupIds);
+        if (!FeatureGate.V0_6.isOpen(topology.getState())) {
+            List<Integer> emptyGroupIds = PlannedChanges.listUnstartedEmptyGroupIds(next);
+            next.clearEmptyGroupIds().addAllEmptyGroupIds(emptyGroupIds);
+        }
         return next.build();
     }
 

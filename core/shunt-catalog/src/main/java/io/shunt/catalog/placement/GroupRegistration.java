@@ -72,7 +72,7 @@ public final class GroupRegistration implements Component {
         if (ownGroup == null) {
             return null;
         }
-        if (!topology.isGroupStarted(ownGroup.getId())) {
+        if (!topology.isGroupStarted(ownGroup.getId()) || topology.isGroupEmpty(ownGroup.getId())) {
             return "waiting for the catalog to record the start of group " + ownGroup.getId();
         }
         // When the addition of a second station ends, no scan has only one copy.

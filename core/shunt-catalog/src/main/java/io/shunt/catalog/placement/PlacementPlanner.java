@@ -70,7 +70,7 @@ final class PlacementPlanner {
         groups.stream().filter(this::isCopying).forEach(scheduler::recordRunningChange);
         if (FeatureGate.V0_6.isOpen(unchanged)) {
             unchanged.getGroupsList().stream()
-                    .filter(group -> topology.isGroupEmpty(group.getId()))
+                    .filter(group -> topology.isGroupEmpty(group.getId()) && !topology.isGroupStarted(group.getId()))
                     .forEach(this::redefineEmptyGroup);
         }
         List<Consumer<ReplicaGroup>> steps = List.of(

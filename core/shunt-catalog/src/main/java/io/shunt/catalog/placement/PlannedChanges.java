@@ -5,14 +5,17 @@ import io.shunt.api.ShuntException;
 import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.ReplicaContext;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.ClusterStateOrBuilder;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * Commits the start of a group's change in two epochs. The first only plans it, and the leader starts it once most witnesses have
  * recorded that. A recovery can lose the last epoch, but then finds the plan, and starts the same change. See
- * models/planned-change.pml and journal/bugs/lost-group-change.md.
+ * models/planned-change.pml and journal/bugs/lost-group-change.md. From cluster version 7 an added group starts in the same way:
+ * for one epoch it is both started and empty.
  */
 public final class PlannedChanges {
     private final ReplicaContext replica;
@@ -54,14 +57,26 @@ public final class PlannedChanges {
                 topology.setGroups(index, planned);
             }
         }
-        return topology.clearPlannedGroups();
+        List<Integer> emptyGroupIds = listUnstartedEmptyGroupIds(topology);
+        return topology.clearPlannedGroups().clearEmptyGroupIds().addAllEmptyGroupIds(emptyGroupIds);
+    }
+
+    static List<Integer> listUnstartedEmptyGroupIds(ClusterStateOrBuilder topology) {
+        return topology.getEmptyGroupIdsList().stream()
+                .filter(groupId -> !topology.getStartedGroupIdsList().contains(groupId))
+                .toList();
+    }
+
+    private static boolean hasPlans(ClusterState topology) {
+        return topology.getPlannedGroupsCount() > 0
+                || listUnstartedEmptyGroupIds(topology).size() < topology.getEmptyGroupIdsCount();
     }
 
     /** Called after each change of the state, of the leader, or of the witnesses' records. */
     public void update() {
         ClusterState topology = replica.getState().topology();
         if (isAppending
-                || topology.getPlannedGroupsCount() == 0
+                || !hasPlans(topology)
                 || !replica.canPropose()
                 || !replica.barrier().hasRecordedEpoch(topology.getEpoch())) {
             return;

@@ -177,15 +177,17 @@ public final class CatalogRecovery {
                         "another replica has started a generation meanwhile"));
                 return;
             }
-            if (phase == Phase.SURVEYING && unrelatedIds.addAll(survey.listUnrelatedIds())) {
+            boolean hasAllAnswers = survey.listSilentIds().isEmpty();
+            boolean hasTimedOut = survey.getSilenceNanos() >= STRAGGLER_TIMEOUT_NANOS;
+            if (phase == Phase.SURVEYING
+                    && unrelatedIds.addAll(
+                            survey.getRecordedClusters().listUnrelatedIds(hasAllAnswers || hasTimedOut))) {
                 LOG.warn("the recovery ignores {}, which have the record of another catalog", unrelatedIds);
                 survey.cancel();
                 survey = new WitnessSurvey(
                         context, clusterFile, content.applied().topology(), unrelatedIds, this::advancePhase);
                 return;
             }
-            boolean hasAllAnswers = survey.listSilentIds().isEmpty();
-            boolean hasTimedOut = survey.getSilenceNanos() >= STRAGGLER_TIMEOUT_NANOS;
             if (phase == Phase.RECORDING) {
                 if (survey.hasMajority(requireNonNull(seed).topology())
                         && (newToken != null || survey.hasMajorityOfRecords())) {
@@ -296,11 +298,9 @@ public final class CatalogRecovery {
             if (request == null && !listUnlistedReplicas().isEmpty()) {
                 return createRefusal(ErrorCode.VERSION_CONFLICT, "a replica was added during the recovery");
             }
-            if (!survey.listUnrelatedIds().isEmpty()) {
-                return createRefusal(
-                        ErrorCode.VERSION_CONFLICT,
-                        "%s have answered late, with the record of another catalog; repeat the recovery"
-                                .formatted(survey.listUnrelatedIds()));
+            String clusterConflict = survey.getRecordedClusters().describeConflict();
+            if (clusterConflict != null) {
+                return createRefusal(ErrorCode.VERSION_CONFLICT, clusterConflict);
             }
             RecoveryResult missingQuorum = findMissingQuorum(logContent);
             // An empty catalog refuses queries until the operator restores or imports rules.

@@ -1,17 +1,21 @@
 package io.shunt.catalog.recovery;
 
+import static io.shunt.protocol.ClusterIdentities.getOriginalCatalogId;
+
 import com.google.protobuf.ByteString;
 import io.shunt.catalog.history.ContentHashes;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogLineage;
+import io.shunt.protocol.wire.ClusterIdentity;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.EpochRange;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.OwnedVersions;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -31,47 +35,43 @@ public final class Lineages {
 
     private Lineages() {}
 
-    /** Returns an id that a catalog shares with its backups and with every catalog that was recovered from it. */
-    public static long getOriginalCatalogId(ClusterState topology) {
-        long originalId = topology.getLineage().getOriginalCatalogId();
-        return originalId == 0 ? topology.getCatalogId() : originalId;
-    }
-
     /**
-     * Returns whether the recovered catalog {@code current} has taken over {@code backup}'s topology or a later one. The epochs alone do not
-     * tell, because a forced recovery takes its own from the clock.
+     * Returns whether the recovered catalog {@code current} has taken over {@code backup}'s topology or a later one. The highest epoch
+     * alone does not tell, because each recovery raises it.
      */
     public static boolean descendsFrom(ClusterState current, ClusterState backup) {
         return getOriginalCatalogId(current) == getOriginalCatalogId(backup)
-                && current.getLineage().getHighestEpoch() >= backup.getEpoch();
+                && current.getLineage().getHighestEpoch() >= backup.getEpoch()
+                && !hasSkippedEpoch(current, backup.getEpoch());
     }
 
-    /** Returns no id for a cluster file. A restore changes the original id, and a recovery may change the other. */
-    public static List<Long> listCatalogIds(ClusterState topology) {
-        return topology.getCatalogId() == 0
-                ? List.of()
-                : List.of(topology.getCatalogId(), getOriginalCatalogId(topology));
+    /** Returns whether a recovery in the history of {@code topology} has continued from a record before {@code epoch}. */
+    public static boolean hasSkippedEpoch(ClusterState topology, long epoch) {
+        return topology.getLineage().getSkippedEpochsList().stream().anyMatch(range -> containsEpoch(range, epoch));
+    }
+
+    private static boolean containsEpoch(EpochRange range, long epoch) {
+        return range.getAfterEpoch() < epoch && epoch < range.getBeforeEpoch();
     }
 
     /**
-     * Like {@link #listCatalogIds} for the record of {@code nodeId}, but without the original id if {@code cluster} has no address of
+     * Returns the identity in the record of {@code nodeId}, but without its predecessors if {@code cluster} has no address of
      * another recorded member. A restore on other machines creates a clone, which does not supersede the backup's catalog.
      */
-    public static List<Long> listRecordedCatalogIds(ClusterState recorded, String nodeId, ClusterState cluster) {
-        if (getOriginalCatalogId(recorded) == recorded.getCatalogId()) {
-            return listCatalogIds(recorded);
+    public static ClusterIdentity getRecordedIdentity(ClusterState recorded, String nodeId, ClusterState cluster) {
+        ClusterIdentity identity = ClusterIdentities.getIdentity(recorded);
+        if (!identity.getIsApproximate() && identity.getPredecessorClusterIdsCount() == 0) {
+            return identity;
         }
         Set<String> addresses =
                 cluster.getMembersList().stream().map(Member::getAddress).collect(Collectors.toSet());
         return recorded.getMembersList().stream()
                         .anyMatch(member -> !member.getId().equals(nodeId) && addresses.contains(member.getAddress()))
-                ? listCatalogIds(recorded)
-                : List.of(recorded.getCatalogId());
-    }
-
-    /** Returns whether both results of {@link #listCatalogIds} are known, and share no id. */
-    public static boolean areUnrelated(List<Long> catalogIds, List<Long> otherIds) {
-        return !catalogIds.isEmpty() && !otherIds.isEmpty() && Collections.disjoint(catalogIds, otherIds);
+                ? identity
+                : identity.toBuilder()
+                        .clearPredecessorClusterIds()
+                        .setOriginalCatalogId(identity.getClusterId())
+                        .build();
     }
 
     /**
@@ -91,6 +91,9 @@ public final class Lineages {
                         .setHighestVersion(version)
                         .setHighestEpoch(lostTopology.getEpoch())
                         .setGenerationNumber(current.getGenerationNumber())
+                        .setClusterId(current.getClusterId())
+                        .addAllPredecessorClusterIds(current.getPredecessorClusterIdsList())
+                        .setHasUnknownPredecessor(current.getHasUnknownPredecessor())
                         .setStationsLostAtMillis(current.getStationsLostAtMillis())
                         .setAcceptedLossAtMillis(
                                 Math.max(current.getAcceptedLossAtMillis(), lost.getAcceptedLossAtMillis()))
@@ -101,13 +104,25 @@ public final class Lineages {
                                     current.getEarlierVersionsList().stream(),
                                     listOwnedVersions(lostTopology, lastOwnedVersion).stream())
                             .distinct()
-                            .toList());
+                            .toList())
+                    .addAllSkippedEpochs(listSkippedEpochs(current, lostTopology));
         }
         lostTopology.getAmbiguousVersionsList().stream()
                 .filter(range -> !topology.getAmbiguousVersionsList().contains(range))
                 .forEach(topology::addAmbiguousVersions);
-        // A group may have started in a lost epoch.
-        topology.clearEmptyGroupIds();
+    }
+
+    /** Returns the epochs that {@code current} still lacks once it has taken over {@code lostTopology}. */
+    private static List<EpochRange> listSkippedEpochs(CatalogLineage current, ClusterState lostTopology) {
+        long epoch = lostTopology.getEpoch();
+        return Stream.concat(
+                        current.getSkippedEpochsList().stream(),
+                        lostTopology.getLineage().getSkippedEpochsList().stream())
+                .map(range -> containsEpoch(range, epoch)
+                        ? range.toBuilder().setAfterEpoch(epoch).build()
+                        : range)
+                .distinct()
+                .toList();
     }
 
     /** Returns the numbers up to {@code highestVersion} that the catalog of {@code topology} and its predecessors have each used. */

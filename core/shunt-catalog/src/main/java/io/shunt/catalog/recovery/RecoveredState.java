@@ -4,11 +4,14 @@ import io.shunt.catalog.CatalogState;
 import io.shunt.catalog.GenerationSwitch.LogContent;
 import io.shunt.catalog.TopologyChanges;
 import io.shunt.catalog.placement.PlannedChanges;
+import io.shunt.protocol.ClusterIdentities;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogGeneration;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.EpochRange;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StoredVersion;
@@ -91,11 +94,18 @@ final class RecoveredState {
         long highestVersion = Math.max(summary.getHighestVersion(), log.stored().getPublishedVersion());
         Lineages.continueLineage(topology, newest, highestVersion, highestVersion);
         topology.getLineageBuilder().setGenerationNumber(generation.getNumber());
+        if (newToken != null || !FeatureGate.V0_6.isOpen(newest)) {
+            // A group may have started in a lost epoch, without a recorded plan.
+            topology.clearEmptyGroupIds();
+        }
         if (newToken != null) {
             assumeLoss(topology, newToken, wallTimeMillis, random);
             addAmbiguousVersions(topology, committed);
         } else {
             topology.getLineageBuilder().setAwaitsRestore(newest.getLineage().getAwaitsRestore());
+        }
+        if (FeatureGate.V0_6.isOpen(topology.build())) {
+            recordAncestry(topology, newest);
         }
         // A guess of the groups would keep a restore from taking those of its backup.
         if (!topology.getLineage().getAwaitsRestore()) {
@@ -115,6 +125,17 @@ final class RecoveredState {
         Lineages.republishIfSuperseded(
                 command, seed.getVersion(seed.headVersion()).getInfo(), wallTimeMillis);
         return seed.apply(command.build());
+    }
+
+    private static void recordAncestry(ClusterState.Builder topology, ClusterState newest) {
+        topology.getLineageBuilder()
+                .addSkippedEpochs(
+                        EpochRange.newBuilder().setAfterEpoch(newest.getEpoch()).setBeforeEpoch(topology.getEpoch()));
+        if (newest.getEpoch() > 0) {
+            topology.getLineageBuilder().setClusterId(ClusterIdentities.getClusterId(newest));
+        } else {
+            topology.getLineageBuilder().setClusterId(topology.getCatalogId()).setHasUnknownPredecessor(true);
+        }
     }
 
     /** The number of an uncommitted version may have meant other rules. A version is committed if it was applied, activated or recorded. */

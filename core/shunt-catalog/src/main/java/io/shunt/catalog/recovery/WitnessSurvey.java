@@ -21,7 +21,6 @@ import io.shunt.protocol.wire.WitnessMessage;
 import io.shunt.protocol.wire.WitnessRecord;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,7 +63,7 @@ final class WitnessSurvey {
 
     private final Set<Long> revokedTokenIds = new HashSet<>();
     private final Map<String, Long> topologyChecksumById = new HashMap<>();
-    private final Map<String, List<Long>> catalogIdsByNodeId = new TreeMap<>();
+    private final RecordedClusters recordedClusters;
     private final Set<HistoryHead> heads = new HashSet<>();
     private final NavigableMap<Long, Long> epochByGenerationNumber = new TreeMap<>();
     private final WitnessRecord.Builder summary = WitnessRecord.newBuilder();
@@ -93,6 +92,7 @@ final class WitnessSurvey {
         this.clusterFile = clusterFile;
         this.onProgress = onProgress;
         summary.setTopology(logTopology);
+        recordedClusters = new RecordedClusters(clusterFile.getState(), logTopology);
         lastAnswerNanos = context.loop().nanoTime();
         timer = context.loop().schedule(0, this::sendRequests);
     }
@@ -119,23 +119,8 @@ final class WitnessSurvey {
                 .toList();
     }
 
-    /** Returns the nodes with the record of another catalog than that of most witnesses of the cluster file, if those agree. */
-    Set<String> listUnrelatedIds() {
-        List<String> witnessIds =
-                listWitnesses(clusterFile.getState()).map(Member::getId).toList();
-        for (List<Long> catalogIds : new LinkedHashSet<>(catalogIdsByNodeId.values())) {
-            Set<String> unrelatedIds = catalogIdsByNodeId.entrySet().stream()
-                    .filter(entry -> Lineages.areUnrelated(entry.getValue(), catalogIds))
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet());
-            long relatedCount = witnessIds.stream()
-                    .filter(id -> hasRecord(id) && !unrelatedIds.contains(id))
-                    .count();
-            if (2 * relatedCount > witnessIds.size()) {
-                return unrelatedIds;
-            }
-        }
-        return Set.of();
+    RecordedClusters getRecordedClusters() {
+        return recordedClusters;
     }
 
     /** Returns the entry at whose address the node has answered, or null. */
@@ -272,12 +257,7 @@ final class WitnessSurvey {
     private void addRecord(String nodeId, WitnessRecord record) {
         if (record.hasTopology()) {
             idsWithRecord.add(nodeId);
-            // An abridged record has no members.
-            catalogIdsByNodeId.computeIfAbsent(
-                    nodeId,
-                    _ -> record.getTopology().getMembersCount() == 0
-                            ? Lineages.listCatalogIds(record.getTopology())
-                            : Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, clusterFile.getState()));
+            recordedClusters.addRecord(nodeId, record.getTopology());
             heads.add(record.getHead());
             epochByGenerationNumber.merge(
                     record.getTopology().getGeneration().getNumber(),

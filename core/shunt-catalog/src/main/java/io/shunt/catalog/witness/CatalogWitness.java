@@ -8,6 +8,8 @@ import io.shunt.catalog.Generations;
 import io.shunt.catalog.distribution.EncodedTopology;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
+import io.shunt.protocol.ClusterIdentities;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
@@ -15,6 +17,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogGeneration;
+import io.shunt.protocol.wire.ClusterIdentity;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HistoryHead;
@@ -95,24 +98,23 @@ public final class CatalogWitness implements Component {
             // A pin can end with it after an announcement has supplied the recorded one.
             return false;
         }
-        // Only a forced recovery can give a catalog other ids than its silent nodes have recorded. They may join
-        // until the operator accepts the loss.
-        if (state.getLineage().getStationsLostAtMillis() == 0 && hasUnrelatedRecord(state)) {
-            return true;
-        }
-        // Up to 0.3.0, a recovery kept the generation number 0.
-        return !Generations.isNewer(state, recorded)
-                || (generation.getNumber() == 0
-                        && Lineages.getOriginalCatalogId(state) != Lineages.getOriginalCatalogId(recorded));
+        return !Generations.isNewer(state, recorded) || hasForeignRecord(state);
     }
 
-    /** A restored catalog can continue another restored one at new addresses. An original catalog continues none. */
-    private boolean hasUnrelatedRecord(ClusterState topology) {
-        return Lineages.areUnrelated(
-                Lineages.listCatalogIds(topology),
-                Lineages.getOriginalCatalogId(topology) == topology.getCatalogId()
-                        ? Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, topology)
-                        : Lineages.listCatalogIds(record.getTopology()));
+    /** Returns whether the disk belongs to a cluster that {@code topology} does not continue. */
+    private boolean hasForeignRecord(ClusterState topology) {
+        ClusterIdentity identity = ClusterIdentities.getIdentity(topology);
+        ClusterIdentity recorded = ClusterIdentities.getIdentity(record.getTopology());
+        if (!record.hasTopology() || ClusterIdentities.continuesCluster(identity, recorded)) {
+            return false;
+        }
+        // Before cluster version 7, a restore does not record whether it has adopted the disks of its backup.
+        return FeatureGate.V0_6.isOpen(topology) || recorded.getClusterId() != identity.getOriginalCatalogId();
+    }
+
+    /** Returns whether the witness has refused the last topology, and is unready for that. */
+    public boolean hasConflict() {
+        return hasConflict && getUnreadyReason() != null;
     }
 
     private boolean hasPromised() {
@@ -162,6 +164,13 @@ public final class CatalogWitness implements Component {
 
     @Override
     public @Nullable String getUnreadyReason() {
+        if (hasConflict && hasForeignRecord(offeredTopology)) {
+            return "this disk has an unrelated catalog history, of another cluster or from before the loss of all records; "
+                    + (offeredTopology.getLineage().getHasUnknownPredecessor()
+                            ? "restore a backup of its catalog, or "
+                            : "")
+                    + "start the node on an empty disk, or, if the disk is certainly this cluster's, delete its files witness and witness.copy";
+        }
         if (hasConflict && !hasPromised()) {
             return "this node has recorded a later or unrelated catalog history; run shunt catalog recover, or discard the record by starting the node on an empty disk";
         }
@@ -272,10 +281,10 @@ public final class CatalogWitness implements Component {
                 .setId(request.getId())
                 .setEpoch(record.getTopology().getEpoch())
                 .setTopologyHash(topologyHash)
-                .addAllCatalogIds(
+                .setIdentity(
                         request.getCatalogId() == record.getTopology().getCatalogId()
-                                ? Lineages.listCatalogIds(record.getTopology())
-                                : Lineages.listRecordedCatalogIds(record.getTopology(), nodeId, offeredTopology))
+                                ? ClusterIdentities.getIdentity(record.getTopology())
+                                : Lineages.getRecordedIdentity(record.getTopology(), nodeId, offeredTopology))
                 .setTopologyGeneration(Generations.getGeneration(record.getTopology()));
         record.getTopology().getRevokedTokenIdsList().stream().findFirst().ifPresent(reply::setRevokedTokenId);
         if (lostRevocationId != 0) {

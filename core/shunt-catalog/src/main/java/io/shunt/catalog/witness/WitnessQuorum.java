@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.catalog.Generations;
 import io.shunt.catalog.ReplicatedLog;
-import io.shunt.catalog.recovery.Lineages;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.Component;
@@ -123,7 +123,7 @@ public final class WitnessQuorum implements Component {
 
     /** Returns whether the witness has the record of another catalog, as on a machine from another cluster. */
     public boolean hasUnrelatedRecord(WitnessReply reply) {
-        return Lineages.areUnrelated(reply.getCatalogIdsList(), Lineages.listCatalogIds(topology));
+        return ClusterIdentities.areUnrelated(reply.getIdentity(), ClusterIdentities.getIdentity(topology));
     }
 
     /** Returns whether {@code replies} show that most witnesses have a record of this catalog. */
