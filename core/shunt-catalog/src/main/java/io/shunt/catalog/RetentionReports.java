@@ -17,12 +17,18 @@ public final class RetentionReports {
     /** The number of rounds of probes for which an increase waits for every intake node. Half of them then suffice. */
     private static final int MAX_ROUND_COUNT = 5;
 
+    /** A report can be this many rounds old. */
+    private static final int MAX_REPORT_AGE_ROUNDS = 3;
+
+    /** A round takes a second, on a clock that may be 10% fast. */
+    private static final long MIN_ROUND_MILLIS = 900;
+
     private long pendingEpoch;
-    private int roundCount;
+    private long roundCount;
 
     public void advanceRound(Topology topology) {
         long epoch = topology.getState().getRetentionIncrease().getPending().getEpoch();
-        roundCount = epoch == pendingEpoch ? Math.min(roundCount + 1, MAX_ROUND_COUNT) : 0;
+        roundCount = epoch == pendingEpoch ? roundCount + 1 : 0;
         pendingEpoch = epoch;
     }
 
@@ -40,7 +46,7 @@ public final class RetentionReports {
         }
         int intakeCount = topology.getMembers(NodeRole.INTAKE).size();
         boolean hasSilentNodes = reports.size() < intakeCount;
-        boolean hasTimedOut = epoch == pendingEpoch && roundCount == MAX_ROUND_COUNT;
+        boolean hasTimedOut = epoch == pendingEpoch && roundCount >= MAX_ROUND_COUNT;
         long recordedMillis = reports.stream()
                 .mapToLong(RetentionReport::getRecordedRetentionMillis)
                 .max()
@@ -50,7 +56,8 @@ public final class RetentionReports {
             SettingChanges.recordPreviousValue(next, ClusterSetting.RETENTION.encodeValue(state));
             next.setRetentionMillis(recordedMillis).setRetentionIncrease(RetentionIncreases.startIncrease(state));
         } else if (increase.hasPending() && (!hasSilentNodes || (hasTimedOut && 2 * reports.size() >= intakeCount))) {
-            next.setRetentionIncrease(RetentionIncreases.completeIncrease(increase, reports, hasSilentNodes));
+            next.setRetentionIncrease(RetentionIncreases.completeIncrease(
+                    state, reports, hasSilentNodes, (roundCount - MAX_REPORT_AGE_ROUNDS) * MIN_ROUND_MILLIS));
         } else if (state.getIsRetentionUnconfirmed() && !hasSilentNodes) {
             next.clearIsRetentionUnconfirmed();
         } else {

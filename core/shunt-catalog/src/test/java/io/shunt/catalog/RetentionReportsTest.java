@@ -23,6 +23,7 @@ class RetentionReportsTest {
     private static final long PRESENT_MILLIS = 10_000_000;
 
     private final RetentionReports retentionReports = new RetentionReports();
+    private long elapsedMillis;
     private ClusterState state = ClusterState.newBuilder()
             .setEpoch(1)
             .setClusterVersion(ProtocolVersions.V0_6)
@@ -49,15 +50,30 @@ class RetentionReportsTest {
     }
 
     @Test
-    void silentNodeCountsAsHavingPurgedAllThatHasExpired() {
+    void silentNodeCountsAsHavingPurgedAllThatHadExpiredAtTheIncrease() {
         increaseRetention(0);
-        IntStream.range(0, 10).forEach(_ -> runRound(createReport(0, 0)));
+        for (int round = 0; round < 20; round++) {
+            runRound(createReport(0, 0));
+            elapsedMillis += 1_000;
+        }
         assertThat(state.getRetentionIncrease().hasPending()).isTrue();
 
         runRound(createReport(0, 0), createReport(0, 0));
 
         assertThat(state.getRetentionIncrease().hasPending()).isFalse();
-        assertThat(computeExpiredBeforeMillis()).isEqualTo(PRESENT_MILLIS - 20_000);
+        assertThat(computeExpiredBeforeMillis()).isBetween(PRESENT_MILLIS - 20_000, PRESENT_MILLIS - 15_000);
+    }
+
+    @Test
+    void silentNodeIsNotTakenToHavePurgedByTheRetentionThatARecoveryHasGuessed() {
+        ClusterState.Builder recovered = state.toBuilder();
+        RetentionIncreases.markUnconfirmed(recovered);
+        state = recovered.build();
+
+        IntStream.range(0, 10).forEach(_ -> runRound(createReport(0, 3_600_000), createReport(0, 3_600_000)));
+
+        assertThat(state.getRetentionIncrease().hasPending()).isFalse();
+        assertThat(computeExpiredBeforeMillis()).isEqualTo(PRESENT_MILLIS - 3_600_000);
     }
 
     @Test
@@ -136,6 +152,6 @@ class RetentionReportsTest {
 
     private long computeExpiredBeforeMillis() {
         return Topology.computeExpiredBeforeMillis(
-                state.getRetentionMillis(), state.getRetentionIncrease(), PRESENT_MILLIS);
+                state.getRetentionMillis(), state.getRetentionIncrease(), PRESENT_MILLIS + elapsedMillis);
     }
 }

@@ -38,14 +38,16 @@ public final class RetentionIncreases {
     /**
      * Returns the record with the final bound.
      *
-     * @param reports not empty, and each from a node that knows of the pending {@code increase}
-     * @param hasSilentNodes whether some intake node is not among them. It may have purged whatever has expired by now
+     * @param reports not empty, and each from a node that knows of the pending increase of {@code state}
+     * @param hasSilentNodes whether some intake node is not among them. It may have purged whatever had expired at the increase
+     * @param pendingMillis a lower bound on the time from the commit of the increase to each report
      */
     public static RetentionIncrease completeIncrease(
-            RetentionIncrease increase, List<RetentionReport> reports, boolean hasSilentNodes) {
+            ClusterState state, List<RetentionReport> reports, boolean hasSilentNodes, long pendingMillis) {
+        RetentionIncrease increase = state.getRetentionIncrease();
         long expiredBeforeMillis = hasSilentNodes
                 ? reports.stream()
-                        .mapToLong(RetentionReport::getExpiredBeforeMillis)
+                        .mapToLong(report -> estimateSilentPurge(state, report, pendingMillis))
                         .sorted()
                         .toArray()[reports.size() / 2]
                 : 0;
@@ -58,6 +60,21 @@ public final class RetentionIncreases {
                 .setExpiredBeforeMillis(expiredBeforeMillis)
                 .setShortestRetentionMillis(shortestRetentionMillis)
                 .build();
+    }
+
+    /** A purge needs a pin, so none by the previous retention follows the increase. After a recovery, that retention may be a guess. */
+    private static long estimateSilentPurge(ClusterState state, RetentionReport report, long pendingMillis) {
+        RetentionIncrease increase = state.getRetentionIncrease();
+        long excessMillis = state.getIsRetentionUnconfirmed()
+                ? Math.max(
+                        0,
+                        report.getRecordedRetentionMillis()
+                                - increase.getPending().getPreviousRetentionMillis())
+                : 0;
+        long reportedMillis = report.getExpiredBeforeMillis();
+        return Math.max(
+                reportedMillis - pendingMillis - excessMillis,
+                Math.min(reportedMillis, increase.getExpiredBeforeMillis()));
     }
 
     /** Returns the shorter of two retentions, each of which is 0 if it is absent. */

@@ -81,7 +81,8 @@ final class LossPolicy {
         if (recovery.hasUnmergedPeer() && store.purgePolicy.coversRowsInRetention(watermark)) {
             return false;
         }
-        inheritWatermark(watermark);
+        // A peer that has missed an increase is the one bad disk, so this one is intact and must keep its rows.
+        inheritWatermark(lostRows ? watermark : store.purgePolicy.limitToExpiredRows(watermark));
         return true;
     }
 

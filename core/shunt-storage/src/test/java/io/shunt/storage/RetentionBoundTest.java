@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -87,6 +88,44 @@ class RetentionBoundTest {
         assertThat(cluster.readUnexpiredRows(0).status).isEqualTo(PURGED_EARLY);
         restartInTurn(1, 2, 3);
         assertThat(cluster.readUnexpiredRows(1).keys).hasSameElementsAs(keys);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2", "3, 2", "4, 3"})
+    void restartedPeersKeepTheRowsThatAFullDiskHasPurgedAndItCopiesThemAgain(int replicaCount, int writeQuorum) {
+        cluster = new TestCluster(1, replicaCount, writeQuorum);
+        cluster.waitUntilAllReady();
+        List<RowKey> keys = missIncreaseOnFullDisk();
+        MemoryDisk disk = cluster.get(0).disk;
+        disk.setCapacity(disk.getUsedBytes());
+        assertThat(cluster.get(0).isReady()).isFalse();
+        if (replicaCount == 4) {
+            cluster.get(3).node.crash();
+        }
+
+        for (int index = 1; index < Math.min(3, replicaCount); index++) {
+            restartInTurn(index);
+            assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(keys);
+        }
+        cluster.restart(0, disk);
+        cluster.runFor(Duration.ofSeconds(5));
+        disk.setCapacity(Long.MAX_VALUE);
+        cluster.waitUntil(cluster.get(0)::isReady);
+
+        TestCluster.Listing listing = cluster.readUnexpiredRows(0);
+        assertThat(listing.status).isEqualTo(COMPLETE);
+        assertThat(listing.keys).hasSameElementsAs(keys);
+    }
+
+    @Test
+    void recordsAnIncreaseWhileADeadNodeKeepsTheRetentionUnconfirmed() {
+        cluster.commitTopology(cluster.topology.getState().toBuilder().setIsRetentionUnconfirmed(true));
+
+        cluster.increaseRetention(LONG_RETENTION);
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.get(0).replica.describeHealth().getRetention().getRecordedRetentionMillis())
+                .isEqualTo(LONG_RETENTION.toMillis());
     }
 
     @Test

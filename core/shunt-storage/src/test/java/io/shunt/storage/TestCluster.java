@@ -358,7 +358,8 @@ final class TestCluster {
         if (!hasSilentNodes
                 || (roundCount >= 5 && 2 * reports.size() >= getIntakes().size())) {
             commitTopology(topology.getState().toBuilder()
-                    .setRetentionIncrease(RetentionIncreases.completeIncrease(increase, reports, hasSilentNodes)));
+                    .setRetentionIncrease(RetentionIncreases.completeIncrease(
+                            topology.getState(), reports, hasSilentNodes, 1_000L * roundCount)));
         } else {
             coordinator
                     .getLoop()

@@ -47,6 +47,19 @@ public final class PurgePolicy {
         return epochSecond > getRetainedSecond();
     }
 
+    /** Returns whether a watermark of {@code epochSecond} is premature, and the retention before an increase explains it. */
+    public boolean hasMissedIncrease(long epochSecond) {
+        long shortestMillis = window.getShortestRetentionMillis();
+        return shortestMillis > 0
+                && isPremature(epochSecond)
+                && epochSecond <= toSecond(clocks.getPresentMillis() - shortestMillis);
+    }
+
+    /** Returns {@code other} without the purges of a peer that has missed an increase. */
+    public Watermark limitToExpiredRows(Watermark other) {
+        return hasMissedIncrease(other.getSecond()) ? other.selectBefore(getRetainedSecond()) : other;
+    }
+
     /** Returns whether inheriting {@code other} would make this store refuse reads of rows whose retention has not ended. */
     public boolean coversUnexpiredRows(Watermark other) {
         return coversRowsFrom(other, getRetainedSecond());

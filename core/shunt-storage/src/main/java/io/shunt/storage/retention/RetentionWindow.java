@@ -67,6 +67,11 @@ public final class RetentionWindow {
         return getExpiredBeforeMillis(loop.wallTimeMillis() - ageMillis);
     }
 
+    /** Returns the shortest retention before an increase, or 0 if there was none. */
+    long getShortestRetentionMillis() {
+        return increase.getShortestRetentionMillis();
+    }
+
     public long getRetentionMillis() {
         return retentionMillis;
     }

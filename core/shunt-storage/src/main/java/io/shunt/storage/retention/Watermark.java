@@ -108,6 +108,11 @@ public final class Watermark {
         return new Watermark(0, purgedSeconds.selectRange(fromSecond, Long.MAX_VALUE), loweredAtSecond);
     }
 
+    /** Omits the purges from {@code toSecond} up to the watermark, which must exceed it. */
+    Watermark selectBefore(long toSecond) {
+        return new Watermark(toSecond, purgedSeconds.subtract(SecondSet.of(toSecond, second)), loweredAtSecond);
+    }
+
     /** Accepts the loss of the rows that were purged before the end of their retention. */
     public Watermark reset() {
         return new Watermark(0, purgedSeconds, 0);

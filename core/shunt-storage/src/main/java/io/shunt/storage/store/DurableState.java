@@ -27,6 +27,9 @@ public final class DurableState {
 
     private Watermark watermark = Watermark.ZERO;
 
+    /** The watermark after the last purge without a pin, or 0. */
+    private long unpinnedWatermarkSecond;
+
     /** The last confirmed retention of the catalog, or 0. */
     private long retentionMillis;
 
@@ -78,6 +81,7 @@ public final class DurableState {
             formatVersion = Math.max(formatVersion, copy.getFormatVersion());
             // A crash during a save leaves two different copies.
             watermark = watermark.unite(Watermark.decode(copy.getWatermarkSecond(), copy.getWatermarkHistory()));
+            unpinnedWatermarkSecond = Math.max(unpinnedWatermarkSecond, copy.getUnpinnedWatermarkSecond());
             retentionMillis = Math.max(retentionMillis, copy.getRetentionMillis());
             shortestRetentionMillis =
                     RetentionIncreases.selectShorter(shortestRetentionMillis, copy.getShortestRetentionMillis());
@@ -142,8 +146,18 @@ public final class DurableState {
     void setWatermark(Watermark newWatermark) {
         if (!newWatermark.equals(watermark)) {
             watermark = newWatermark;
+            unpinnedWatermarkSecond = Math.min(unpinnedWatermarkSecond, watermark.getSecond());
             markDirty();
         }
+    }
+
+    long getUnpinnedWatermarkSecond() {
+        return unpinnedWatermarkSecond;
+    }
+
+    void markWatermarkUnpinned() {
+        unpinnedWatermarkSecond = watermark.getSecond();
+        markDirty();
     }
 
     public long getRetentionMillis() {
@@ -275,6 +289,7 @@ public final class DurableState {
                 .setEpoch(getEpoch(groupId))));
         builder.setWatermarkSecond(watermark.getSecond())
                 .setWatermarkHistory(watermark.getHistory())
+                .setUnpinnedWatermarkSecond(unpinnedWatermarkSecond)
                 .setRetentionMillis(retentionMillis)
                 .setRetentionLossMillis(retentionLossMillis)
                 .setShortestRetentionMillis(shortestRetentionMillis);

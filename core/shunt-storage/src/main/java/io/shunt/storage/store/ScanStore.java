@@ -1,5 +1,6 @@
 package io.shunt.storage.store;
 
+import io.shunt.protocol.wire.ClusterState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -184,7 +185,14 @@ public final class ScanStore implements SegmentWriter.Owner {
     }
 
     public @Nullable String getUnreadyReason() {
-        return loader.getUnreadyReason();
+        String reason = loader.getUnreadyReason();
+        return reason == null && hasPurgedUnexpiredRows()
+                ? "this disk has purged scans by an earlier retention while it was full; free space, so that it can copy them again"
+                : reason;
+    }
+
+    private boolean hasPurgedUnexpiredRows() {
+        return window.isFromCatalog() && purgePolicy.hasMissedIncrease(state.getUnpinnedWatermarkSecond());
     }
 
     /** Returns the segments by id. Only the loader and the purger may change them. */
@@ -204,11 +212,18 @@ public final class ScanStore implements SegmentWriter.Owner {
     /** Applies the catalog's retention. Call it again whenever the store has opened, because the disk records the retention too. */
     public void updateRetention(Topology topology) {
         window.update(topology);
+        ClusterState catalogState = topology.getState();
         // A recovery can return to cluster version 6, whose catalog marks no retention as unconfirmed.
-        if (topology.getState().getIsRetentionUnconfirmed()
-                || (!FeatureGate.V0_6.isOpen(topology.getState()) && state.hasLostRetention(topology))) {
+        boolean isLost = !FeatureGate.V0_6.isOpen(catalogState) && state.hasLostRetention(topology);
+        boolean isUnconfirmed = catalogState.getIsRetentionUnconfirmed();
+        if (isLost || isUnconfirmed) {
             window.extendRetention(state.getRetentionMillis());
-        } else if (isOpen() && !topology.getState().getLineage().getAwaitsRestore()) {
+        }
+        // A dead node can keep it unconfirmed for good. A pending increase needs the retention of the earlier purges.
+        boolean keepsRecord = isLost
+                || catalogState.getLineage().getAwaitsRestore()
+                || (isUnconfirmed && catalogState.getRetentionIncrease().hasPending());
+        if (isOpen() && !keepsRecord) {
             state.recordRetention(
                     window.getRetentionMillis(),
                     topology.getState().getRetentionIncrease().getShortestRetentionMillis(),
@@ -364,6 +379,13 @@ public final class ScanStore implements SegmentWriter.Owner {
         }
         if (purgePolicy.isPremature(state.getWatermarkSecond()) && listener.isSpare()) {
             // The watermark would discard copied rows. A copy inherits those of its sources.
+            state.setWatermark(Watermark.ZERO);
+            reload();
+        } else if (hasPurgedUnexpiredRows() && !freeSpace.pollIsFull() && writer.getFailure() == null) {
+            LOG.warn(
+                    "This disk has purged scans by an earlier retention while it was full; recovering them from its peers");
+            // As on an empty disk, the recovery inherits the watermarks of the peers.
+            state.getGroupIds().forEach(groupId -> state.setLostRows(groupId, true));
             state.setWatermark(Watermark.ZERO);
             reload();
         } else {

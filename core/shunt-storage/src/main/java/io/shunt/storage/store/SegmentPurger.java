@@ -61,7 +61,11 @@ final class SegmentPurger {
             }
         } else if (now.uptimeMillis() - pinStartTime.uptimeMillis() >= FULL_DISK_PIN_TIMEOUT_MILLIS
                 && (store.freeSpace.pollIsFull() || store.writer.getFailure() != null)) {
+            long watermarkSecond = store.state.getWatermarkSecond();
             purgeSegments(now);
+            if (store.state.getWatermarkSecond() > watermarkSecond) {
+                store.state.markWatermarkUnpinned();
+            }
         }
         store.index.removeBefore(store.state.getWatermarkSecond());
     }

@@ -1,0 +1,14 @@
+# A full disk's purge spread to the intact replicas
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A node with a full disk was cut off during an increase of the retention, and purged by the earlier one. It then reported ready. In a group of two or three, or of four with one stopped, each restarted peer dropped its own copy, until no replica had the scans.
+
+**Cause.** A recovery inherits the watermark of a quorum of its peers, in case its own disk is old. Without a spare peer that quorum included the premature one. Nothing ever repaired that node.
+
+**Fix.** The disk records the watermark of a purge without a pin. If an increase makes that premature, the node is unready, and once it has space it recovers like an empty disk.
+A replica without a known loss does not inherit the premature part, by the rule for any suspect peer: one disk is bad, so this one is intact. A watermark that no earlier retention explains comes from a wrong clock, and is treated as before.
+
+**Test.** `RetentionBoundTest.restartedPeersKeepTheRowsThatAFullDiskHasPurgedAndItCopiesThemAgain`.
+
+**Cost.** If W replicas purge in that way, or a station has only one, all sweeps of the group are refused until `accept-loss`, instead of those of the purged range.
