@@ -8,4 +8,6 @@
 
 **Test.** `GapTest.everyRecordIsFoundOrCoveredAfterRandomRestarts`, `emptyDiskIsAGapUnlessTheCatalogIsNew` and `FileSpoolTest.coversTheRunsAfterABackupOfTheDisk`.
 
+**Later.** The number also had to survive a return of the catalog replicas to old disks, and their unreadable files. Tests: `GapTest.oldDiskIsAGapIfOnlyAJoinWorkerKnowsTheLaterRun`, `recordsVerdictsAndAGapIfTheWitnessesCannotReadTheirFiles` and `LostDisksTest.ignoresTheProgressOfAnotherClusterOnAWitness`.
+
 **Cost.** Two round trips before a coordinator's first verdict, and two messages to each catalog replica every 5 s. A stopped coordinator reports a needless gap if the catalog replicas have lost their disks meanwhile.

@@ -10,4 +10,5 @@
 
 **Cost.** One failed write during a copy moves it, and excludes that node as a destination for 10 minutes. A blocked change is now superseded even without a spare source.
 
-**Open.** If two members are being replaced, and one remaining source and one joining member then fail, the change waits for one of them. See [the decision](../decisions/repair-convergence.md).
+**Later.** If two members were being replaced, and one remaining source and one joining member then failed, the change waited for one of them. A joining member that has finished its copy now becomes a source of the superseding change, from cluster version 7.
+Tests: `PlacementPlannerTest.repairsAGroupThatLosesOneOfTwoSources…` and `GroupChangeTest.joiningMemberThatHasCopiedIsASourceOfTheNextChange`. See [the decision](../decisions/repair-convergence.md).

@@ -28,5 +28,8 @@ The reply is [handled like that of any late coordinator](coordinator-knows-lost-
 
 **Cost.** One query and one reply for each loop of those coordinators at each restart of an intake node, and no handshake.
 
+**An idle writer.** A second tester (a model) cut the nodes' power without a FIN. The idle loop then reconnected only after TCP's keepalive, and sweeps were wrong for 30 s.
+A coordinator's first loop, which the witnesses list, now answers for all of its loops, so the start waits for that evidence. Test: `LostDisksTest.firstLoopOfACoordinatorAnswersForAnIdleWriter`.
+
 **Left.** Sweeps can be wrong until the returned loop's next probe reaches the nodes. A loop probes a suspect node at least once a second.
-A start does not wait for a coordinator's further loop unless that is among a group's first four, even if it has written. A node that still runs 0.5.0 does not ask.
+A node that still runs 0.5.0 does not ask.

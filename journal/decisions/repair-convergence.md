@@ -25,17 +25,19 @@ Two successive replacements were first unfinished after 7 minutes and 5 GB. A la
 
 A wrong guess: the planner's tests passed, but the real cluster then started no repair. With two members dead since the start of the epoch, the survivors cannot register in it, and so reported no ready group. A source needs no registration.
 
-The rule does not cover a change of two members in which one remaining source and one joining member fail. That needs one of the first two options.
+The rule does not cover a change of two members in which one remaining source and one joining member fail. That was later built with the second option. Its objection applies to every completion too, which also trusts a report: a member that has lost its disk since recovers as a source, from the other sources.
+The member lacks no earlier row, so the source quorum stays as it is. `models/group.pml` does not have this step. If no copy can finish because three of the four first members are down, the change still waits, as any repair does.
 
 ## A group that cannot start
 
 An added group is *empty* until a read quorum is ready, and writers ignore its acknowledgements. So it gets other members under a new epoch, without a copy.
-That is planned one epoch earlier, like any change, and the group cannot start meanwhile. A recovery forgets which groups are empty, so such a group then still needs its members.
+That is planned one epoch earlier, like any change, and the group cannot start meanwhile. Only [a forced recovery](../bugs/recovery-keeps-stale-groups.md) forgets which groups are empty.
 
 ## Which groups are small
 
 The quorums alone cannot tell a reduced 2, 2, 1 from a chosen one. Neither can the station counts: a cluster that grew from two nodes looks like one with chosen quorums.
-So `default_size_group_ids` records the reduction. Before cluster version 7 nothing is recorded, and growth follows the earlier rule.
+So `default_size_group_ids` records the reduction. Before cluster version 7 nothing is recorded. The station counts do prove the opposite case, because no group is created with more stations than replicas: such a group, and each other changed one of at least its size, counts as reduced.
+That misses only a cluster whose groups were all created with at most as many nodes as it was reduced to. Test: `PlacementPlannerTest.growsAGroupThatWasReducedBeforeTheUpgradeWasFinalized`.
 
 ## Evidence
 

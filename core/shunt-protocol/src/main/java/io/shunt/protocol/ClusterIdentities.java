@@ -3,6 +3,7 @@ package io.shunt.protocol;
 import io.shunt.protocol.wire.CatalogLineage;
 import io.shunt.protocol.wire.ClusterIdentity;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.DiskProgress;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +51,19 @@ public final class ClusterIdentities {
                 && other.getClusterId() != 0
                 && !continuesCluster(identity, other)
                 && !continuesCluster(other, identity);
+    }
+
+    /** Returns {@code progress}, or an empty message if a node of another cluster than that of {@code topology} has reported it. */
+    public static DiskProgress discardForeignProgress(ClusterState topology, DiskProgress progress) {
+        ClusterIdentity identity = getIdentity(topology);
+        boolean isOwn = progress.getClusterId() == 0
+                || identity.getIsApproximate()
+                || continuesCluster(
+                        identity,
+                        ClusterIdentity.newBuilder()
+                                .setClusterId(progress.getClusterId())
+                                .build());
+        return isOwn ? progress : DiskProgress.getDefaultInstance();
     }
 
     /** Makes an approximate identity exact, once the cluster version permits that. */

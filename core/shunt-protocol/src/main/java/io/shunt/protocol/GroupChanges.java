@@ -110,6 +110,18 @@ public final class GroupChanges {
                         .allMatch(id -> hasCopied.test(id) || hasFailed.test(id) || !isJoining(group, id));
     }
 
+    /**
+     * Returns the base for a change that supersedes that of {@code group}. A joining member that has finished its copy lacks no row
+     * of an earlier epoch, so the source quorum also holds with it among the sources.
+     */
+    public static ReplicaGroup addCopiedSources(ReplicaGroup group, Predicate<String> hasCopied) {
+        ReplicaGroup.Builder base = group.toBuilder();
+        group.getReplicasList().stream()
+                .filter(nodeId -> isJoining(group, nodeId) && hasCopied.test(nodeId))
+                .forEach(nodeId -> base.getChangeBuilder().addSources(nodeId));
+        return base.build();
+    }
+
     /** Returns whether one member's {@code copies} report the end of its copy in the epoch of {@code group}. */
     public static boolean hasCopied(ReplicaGroup group, List<GroupCopyProgress> copies) {
         return copies.stream()

@@ -41,7 +41,22 @@ public final class GroupRedundancy {
 
     /** Returns whether a lack of intake nodes has limited the size of {@code group}, so that its quorums are not the operator's choice. */
     public static boolean hasDefaultSize(ClusterStateOrBuilder state, ReplicaGroup group) {
-        return state.getDefaultSizeGroupIdsList().contains(group.getId());
+        return state.getDefaultSizeGroupIdsList().contains(group.getId()) || hasUnrecordedReduction(state, group);
+    }
+
+    /**
+     * Before cluster version 7 nothing records a reduction. A group is created with no more stations than replicas, so one with
+     * more shows that the cluster once had only that many nodes.
+     */
+    private static boolean hasUnrecordedReduction(ClusterStateOrBuilder state, ReplicaGroup group) {
+        return group.getEpoch() > 0
+                && group.getReplicasCount() < Quorums.DEFAULT_REPLICA_COUNT
+                && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount()))
+                && state.getGroupsList().stream()
+                        .anyMatch(other -> other.getEpoch() > 0
+                                && other.getStationsCount() > other.getReplicasCount()
+                                && other.getReplicasCount() <= group.getReplicasCount()
+                                && !state.getShrunkGroupIdsList().contains(other.getId()));
     }
 
     /** Counts the groups that would lack a quorum without one of their racks. */

@@ -2,14 +2,18 @@ package io.shunt.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.runtime.RateLimiter;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
+import io.shunt.protocol.wire.Member;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.StoreState;
 import io.shunt.storage.disk.Disk;
@@ -23,7 +27,10 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs on a catalog replica, and stores how far each intake node's disk has come, for its {@link RollbackDetector}. */
+/**
+ * On a catalog replica, stores how far each intake node's disk has come, for its {@link RollbackDetector}. There and on workers, it
+ * also stores the number of each coordinator's latest run.
+ */
 public final class ProgressWitness implements Component {
     private static final Logger LOG = LoggerFactory.getLogger(ProgressWitness.class);
     /** The sustained interval, which leaves the disk to the catalog's log. */
@@ -43,6 +50,7 @@ public final class ProgressWitness implements Component {
     /** The queries that arrived before the files were read. */
     private final Map<String, Peer> waitingSenderByNodeId = new TreeMap<>();
 
+    private Topology topology = new Topology(ClusterState.getDefaultInstance());
     private boolean isLoaded;
     private boolean isDirty;
     private boolean isSaving;
@@ -61,6 +69,16 @@ public final class ProgressWitness implements Component {
     }
 
     @Override
+    public void onTopology(Topology newTopology) {
+        topology = newTopology;
+    }
+
+    @Override
+    public boolean receivesKind(Envelope.KindCase kind) {
+        return kind == Envelope.KindCase.STORAGE;
+    }
+
+    @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (!envelope.hasStorage() || sender.getTokenHash() != null) {
             return;
@@ -69,17 +87,30 @@ public final class ProgressWitness implements Component {
         if (message.hasProgressReport()) {
             recordProgress(message.getProgressReport().getNodeId(), message.getProgressReport());
             saveChanges();
-        } else if (message.hasProgressQuery() && isLoaded) {
+        } else if (message.hasProgressQuery() && (isLoaded || (isFailing && isCoordinator(sender)))) {
             sendProgress(sender);
         } else if (message.hasProgressQuery()) {
             waitingSenderByNodeId.put(sender.getId(), sender);
         }
     }
 
+    /** A coordinator takes a missing number for a gap, so it need not wait for unreadable files. An intake node would trust its disk. */
+    private boolean isCoordinator(Peer sender) {
+        Member member = topology.findMember(sender.getId());
+        return member != null && member.getRole() == NodeRole.COORDINATOR;
+    }
+
     /** A group that {@code report} omits keeps its entry, and so does one for which a later report has arrived first. */
     private void recordProgress(String nodeId, DiskProgress report) {
-        DiskProgress known = getProgress(nodeId);
+        DiskProgress stored = getProgress(nodeId);
+        boolean isForeign = stored.getClusterId() != 0
+                && report.getClusterId() != 0
+                && stored.getClusterId() != report.getClusterId();
+        DiskProgress known = isForeign ? DiskProgress.getDefaultInstance() : stored;
         DiskProgress.Builder progress = known.toBuilder();
+        if (report.getClusterId() != 0) {
+            progress.setClusterId(report.getClusterId());
+        }
         if (report.hasWriters()) {
             progress.setWriters(report.getWriters());
         }
@@ -90,12 +121,15 @@ public final class ProgressWitness implements Component {
             }
         });
         DiskProgress merged = progress.build();
-        isDirty |= !merged.equals(known);
+        isDirty |= !merged.equals(stored);
         progressByNodeId.put(nodeId, merged);
     }
 
     private void finishLoad(List<StoreState> copies) {
+        Map<String, DiskProgress> reportByNodeId = new TreeMap<>(progressByNodeId);
+        progressByNodeId.clear();
         copies.forEach(copy -> copy.getProgressByNodeIdMap().forEach(this::recordProgress));
+        reportByNodeId.forEach(this::recordProgress);
         isLoaded = true;
         isFailing = false;
         waitingSenderByNodeId.values().forEach(this::sendProgress);
@@ -147,7 +181,7 @@ public final class ProgressWitness implements Component {
 
     private void retryAfterFailure(Exception exception, Runnable action) {
         if (!isFailing) {
-            LOG.error("Cannot access the progress of the intake nodes in directory scans; retrying", exception);
+            LOG.error("Cannot access the progress of the other nodes, in directory scans or runs; retrying", exception);
         }
         isFailing = true;
         loop.schedule(ScanStore.DISK_RETRY_NANOS, action);

@@ -3,11 +3,13 @@ package io.shunt.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.runtime.RateLimiter;
 import io.shunt.protocol.wire.AcknowledgedProgress;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
@@ -68,6 +70,7 @@ final class RollbackDetector {
     private final LikelyWriters likelyWriters = new LikelyWriters();
     private final List<DiskProgress> coordinatorReplies = new ArrayList<>();
     private final List<DiskProgress> peerProgress = new ArrayList<>();
+    private ClusterState clusterState = ClusterState.getDefaultInstance();
     private List<String> coordinatorIds = List.of();
     private boolean hasAskedCoordinators;
     private boolean isStarted;
@@ -110,6 +113,7 @@ final class RollbackDetector {
 
     /** {@code newCoordinatorIds} has an id for each event loop. */
     void setCoordinatorIds(List<String> newCoordinatorIds, Topology topology) {
+        clusterState = topology.getState();
         coordinatorIds = newCoordinatorIds;
         silentCoordinatorIds.retainAll(coordinatorIds);
         unlistedCoordinators.retainLoops(coordinatorIds);
@@ -141,7 +145,7 @@ final class RollbackDetector {
     void onReply(String witnessId, DiskProgress progress) {
         if (silentWitnessIds.remove(witnessId)) {
             answeredWitnessIds.add(witnessId);
-            replies.add(progress);
+            replies.add(ClusterIdentities.discardForeignProgress(clusterState, progress));
             checkReplies();
         }
     }
@@ -300,7 +304,9 @@ final class RollbackDetector {
 
     /** Omits an incarnation that may not be durable, because the next start would take it for a forgotten one. */
     private DiskProgress createProgress() {
-        DiskProgress.Builder progress = DiskProgress.newBuilder().setNodeId(context.nodeId());
+        DiskProgress.Builder progress = DiskProgress.newBuilder()
+                .setNodeId(context.nodeId())
+                .setClusterId(ClusterIdentities.getClusterId(clusterState));
         Stream.of(likelyWriters.getLoopIds(), writerIds, silentCoordinatorIds)
                 .flatMap(Collection::stream)
                 .distinct()

@@ -55,6 +55,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     private final NodeContext context;
     private final TopologyPinner pinner;
     private final EpochGate epochGate;
+    private final DiskMonitor diskMonitor;
     private final ScanStore store;
     private final PageReader reader;
     private final Scrubber scrubber;
@@ -89,16 +90,20 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     /**
      * Creates a replica that touches {@code baseDisk} only from the executors.
      *
-     * @param readExecutor separate from {@code writeExecutor}, so that a slow sync delays no read
+     * @param baseReadExecutor separate from {@code baseWriteExecutor}, so that a slow sync delays no read
      * @param scrubExecutor separate too, because it reads whole tables
      */
     public ScanReplica(
             NodeContext context,
             TopologyPinner pinner,
             Disk baseDisk,
-            BackgroundExecutor writeExecutor,
-            BackgroundExecutor readExecutor,
+            BackgroundExecutor baseWriteExecutor,
+            BackgroundExecutor baseReadExecutor,
             BackgroundExecutor scrubExecutor) {
+        this.diskMonitor =
+                new DiskMonitor(context.loop(), baseDisk, baseWriteExecutor, baseReadExecutor, scrubExecutor);
+        BackgroundExecutor writeExecutor = diskMonitor.writeExecutor;
+        BackgroundExecutor readExecutor = diskMonitor.readExecutor;
         this.context = context;
         this.pinner = pinner;
         this.epochGate = new EpochGate(pinner);
@@ -162,7 +167,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.readHandler = new ReadHandler(store, this::findReadableReplica);
         this.historyHandler = new HistoryHandler(
                 context, store, new HistoryReader(store, disk, readExecutor), this::findReadableReplica);
-        this.scrubber = new Scrubber(context, store, disk, scrubExecutor);
+        this.scrubber = new Scrubber(context, store, disk, diskMonitor.scrubExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());
         this.utilizationMeter = new UtilizationMeter(context.loop());
@@ -196,6 +201,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
     public void start() {
         store.start();
         scrubber.scheduleNextSegment();
+        diskMonitor.start(store::findNewestFileName);
     }
 
     /** The cluster file's groups and retention may differ from the catalog's, so epoch 0 supplies only the address. */
@@ -392,6 +398,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
                     : "waiting for a majority of the catalog replicas";
         }
         return Stream.of(
+                        diskMonitor.describeStall(),
                         rollbackDetector.getUnreadyReason(),
                         store.getUnreadyReason(),
                         streamRecoveringReplicas()
@@ -478,11 +485,21 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         return replicaByGroupId.values().stream()
                 .map(GroupReplica::describeCopy)
                 .filter(Objects::nonNull)
-                // The end of the change lets the leaving sources delete their copies.
-                .map(copy -> copy.getIsComplete() && scrubber.countUnverifiedTables() > 0
-                        ? copy.toBuilder().setIsComplete(false).build()
-                        : copy)
+                .map(this::addDiskHealth)
                 .toList();
+    }
+
+    /** The end of the change lets the leaving sources delete their copies. The leader moves a copy that lacks space. */
+    private GroupCopyProgress addDiskHealth(GroupCopyProgress copy) {
+        if (isDiskReliable()) {
+            return copy;
+        }
+        boolean isBlocked = diskMonitor.describeStall() != null
+                && GroupChanges.isJoining(requireNonNull(groupById.get(copy.getGroupId())), context.nodeId());
+        return copy.toBuilder()
+                .setIsComplete(false)
+                .setLacksSpace(copy.getLacksSpace() || isBlocked)
+                .build();
     }
 
     /** Returns what the catalog leader needs to place replicas. A group's size is its share of this disk's rows. */
@@ -509,11 +526,15 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         // A member that has too few running peers to acknowledge writes is still a source for their replacements.
         replicaByGroupId.values().stream()
                 .filter(replica -> replica.getState() == ReplicaState.SERVING && replica.isMember())
-                .filter(_ -> store.isLoaded() && scrubber.countUnverifiedTables() == 0)
+                .filter(_ -> store.isLoaded() && isDiskReliable())
                 .map(replica -> replica.group.getId())
                 .forEach(groupId -> health.putBytesByReadyGroupId(
                         groupId, (long) (bytesPerRow * (double) store.index.getRowCount(groupId))));
         return health;
+    }
+
+    private boolean isDiskReliable() {
+        return scrubber.countUnverifiedTables() == 0 && diskMonitor.describeStall() == null;
     }
 
     private boolean isGroupRecovered(int groupId) {

@@ -298,6 +298,35 @@ class DiskFaultTest {
         assertThat(intake.replica.getUnreadyReason()).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"write, write", "probe, read", "sweep, read"})
+    void isUnreadyAndNoSourceWhileAnIdleDiskBlocks(String blockedWork, String operation) {
+        cluster.store(cluster.createScans(5));
+        cluster.runFor(Duration.ofSeconds(1));
+        Intake intake = cluster.get(0);
+        switch (blockedWork) {
+            case "write" -> intake.syncNanos = SECONDS.toNanos(120);
+            case "probe" -> intake.scrubNanos = SECONDS.toNanos(120);
+            default -> {
+                cluster.runFor(Duration.ofSeconds(2).plusNanos(ScanIndex.MAX_CACHE_IDLE_NANOS));
+                intake.readNanos = SECONDS.toNanos(120);
+                cluster.startRead(intake, cluster.createRetainedRange(), Duration.ZERO);
+            }
+        }
+
+        cluster.runFor(Duration.ofSeconds(21));
+
+        assertThat(intake.replica.getUnreadyReason())
+                .isEqualTo("cannot " + operation + " scans: the disk does not answer");
+        assertThat(intake.replica.describeHealth().getBytesByReadyGroupIdMap()).isEmpty();
+        intake.syncNanos = MILLISECONDS.toNanos(1);
+        intake.readNanos = MILLISECONDS.toNanos(1);
+        intake.scrubNanos = MILLISECONDS.toNanos(1);
+        cluster.runFor(Duration.ofSeconds(120));
+        assertThat(intake.replica.getUnreadyReason()).isNull();
+        assertThat(intake.replica.describeHealth().getBytesByReadyGroupIdMap()).containsOnlyKeys(0);
+    }
+
     @Test
     void boundsItsMemoryWhileASyncIsBlockedAndRepairsWhatItDropped() {
         Intake intake = cluster.get(0);

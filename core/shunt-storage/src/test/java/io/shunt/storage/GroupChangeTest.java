@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.shunt.api.RowKey;
+import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Cancellable;
@@ -236,6 +237,17 @@ class GroupChangeTest {
     }
 
     @Test
+    void reportsACopyWhoseWritesBlock() {
+        storeWithout(A);
+        cluster.get(E).syncNanos = Duration.ofHours(1).toNanos();
+
+        announceChange(3, A, B, C, E);
+        cluster.runFor(Duration.ofSeconds(11));
+
+        assertThat(cluster.get(E).replica.listCopies()).singleElement().matches(copy -> copy.getLacksSpace());
+    }
+
+    @Test
     void replacesTwoDeadMembersAtOnce() {
         storeWithout(A);
         storeWithout(B);
@@ -263,6 +275,42 @@ class GroupChangeTest {
         assertThat(cluster.getGroup().hasChange()).isFalse();
         assertThat(List.of(A, B, G, H))
                 .allMatch(index -> cluster.readKeys(index).equals(keys));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "restart", "old disk"})
+    void joiningMemberThatHasCopiedIsASourceOfTheNextChange(String fault) {
+        List.of(G, H).forEach(cluster::addSpareNode);
+        storeWithout(A);
+        MemoryDisk oldDisk = cluster.get(E).disk.copy();
+        cluster.completesChanges = false;
+        Cancellable hold = holdRowPagesTo(F);
+        announceChange(3, A, B, E, F);
+        storeWithout(fault.equals("old disk") ? E : A);
+        assertThat(GroupChanges.hasCopied(
+                        cluster.getGroup(), cluster.get(E).replica.listCopies()))
+                .isTrue();
+        List.of(B, C, D, F).forEach(index -> cluster.get(index).node.crash());
+        hold.cancel();
+        cluster.topology = new Topology(cluster.topology.getState().toBuilder()
+                .setGroups(0, GroupChanges.addCopiedSources(cluster.getGroup(), getId(E)::equals))
+                .build());
+        cluster.completesChanges = true;
+        if (!fault.equals("none")) {
+            cluster.get(E).node.crash();
+        }
+        cluster.startChange(3, A, E, G, H);
+        cluster.announceTopology();
+        if (!fault.equals("none")) {
+            cluster.start(E, fault.equals("old disk") ? oldDisk : cluster.get(E).disk);
+            cluster.runFor(Duration.ofSeconds(10));
+            assertThat(cluster.readStatus(E)).isEqualTo(UNAVAILABLE);
+            cluster.start(B, cluster.get(B).disk);
+        }
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getGroup().hasChange()).isFalse();
+        assertThat(List.of(G, H)).allMatch(index -> cluster.readKeys(index).equals(keys));
     }
 
     /** Known issue: the nodes that have the rows are no sources. See journal/bugs/superseded-change-has-no-spare-source.md. */

@@ -8,6 +8,7 @@ import io.shunt.api.RowKey;
 import io.shunt.protocol.Assignment;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.LoopGroup;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.Member;
@@ -320,6 +321,42 @@ class LostDisksTest {
 
         assertThat(LOST_INDEXES)
                 .allMatch(index -> cluster.readStatus(index) == (isRolledBack ? UNAVAILABLE : COMPLETE));
+    }
+
+    /** The writer stands for a further loop of the coordinator "other", and reaches no node after its write. */
+    @Test
+    void firstLoopOfACoordinatorAnswersForAnIdleWriter() {
+        SimulatedNode firstLoop = cluster.network.addNode("other");
+        var loopWriters = new LoopGroup<QuorumWriter>();
+        loopWriters.add(cluster.coordinator.getLoop(), cluster.writer);
+        ClusterState.Builder state = cluster.topology.getState().toBuilder();
+        state.addMembersBuilder().setId("other").setAddress("other").setRole(NodeRole.COORDINATOR);
+        cluster.publishTopology(state);
+        firstLoop.start(cluster.topology, new QuorumWriter(firstLoop.getContext(), Runnable::run, loopWriters));
+        cluster.addWitness();
+
+        rollBackAllDisks(
+                () -> storeSeparately(50), () -> {}, () -> cluster.network.isolate(TestCluster.COORDINATOR_ID));
+
+        assertThat(LOST_INDEXES).allMatch(index -> cluster.readStatus(index) == UNAVAILABLE);
+    }
+
+    @Test
+    void ignoresTheProgressOfAnotherClusterOnAWitness() {
+        cluster.publishTopology(cluster.topology.getState().toBuilder().setCatalogId(1));
+        cluster.addWitness();
+        cluster.restartAll();
+        cluster.runFor(Duration.ofSeconds(2));
+        List<MemoryDisk> disks = copyDisks();
+        cluster.restartAll();
+        storeSeparately(3);
+        cluster.getIntakes().forEach(intake -> intake.node.crash());
+
+        cluster.restartWithTopology(cluster.topology.getState().toBuilder().setCatalogId(2));
+        IntStream.range(0, disks.size()).forEach(index -> cluster.start(index, disks.get(index)));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getIntakes()).allMatch(TestCluster.Intake::isReady);
     }
 
     /** Sends a message that is no storage request, as a coordinator's HealthMonitor does after a closed connection. */

@@ -14,7 +14,6 @@ import io.shunt.protocol.wire.Failure;
 import io.shunt.storage.TestCluster.Write;
 import io.shunt.storage.store.SegmentWriter;
 import io.shunt.storage.write.QuorumWriter;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -284,7 +283,7 @@ class QuorumWriterTest {
         assertThat(cluster.write(scans)).isEqualTo("CONFIRMED");
     }
 
-    /** Known issue: the group does not count as stalled yet when it takes the memory. */
+    /** The group does not count as stalled yet when it takes the memory. */
     @Test
     void leavesMemoryToAHealthyGroupAfterABurstToAGroupThatLacksItsQuorum() {
         cluster.addStation(4, 0, 1);
@@ -300,7 +299,7 @@ class QuorumWriterTest {
                 .limit(25_000)
                 .toList());
 
-        KnownIssue.expectFailure("OVERLOADED", () -> assertThat(outcome).isEqualTo("CONFIRMED"));
+        assertThat(outcome).isEqualTo("CONFIRMED");
     }
 
     private double getWriterMetric(String name) {

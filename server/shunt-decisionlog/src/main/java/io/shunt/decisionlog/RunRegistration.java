@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.decisionlog.spool.SpoolRun;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.GroupProgress;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the number of a coordinator's latest run outside its disk, with the {@code ProgressWitness} of each catalog replica. A disk
- * with another number is a copy from before a later run. A few intake nodes keep it in memory too, and no run waits for those.
+ * with another number is a copy from before a later run. A few intake nodes and join workers keep it too, and no run waits for those.
  * Only the first event loop calls it.
  */
 final class RunRegistration {
@@ -36,7 +38,7 @@ final class RunRegistration {
     /** A witness stores an incarnation for each node and replica group. A coordinator is in no group, and uses this entry. */
     private static final int ENTRY_ID = 0;
 
-    private static final int INTAKE_WITNESS_COUNT = 3;
+    private static final int WORKER_WITNESSES_PER_KIND = 3;
 
     private final NodeContext context;
     private final SpoolRun run;
@@ -46,6 +48,7 @@ final class RunRegistration {
     /** The latest reply of each witness. None gets a report before its first reply, which would hide an earlier run. */
     private final Map<String, Long> numberByWitnessId = new HashMap<>();
 
+    private ClusterState clusterState = ClusterState.getDefaultInstance();
     private List<String> catalogIds = List.of();
     private List<String> witnessIds = List.of();
     private Cancellable timer = () -> {};
@@ -68,11 +71,13 @@ final class RunRegistration {
         catalogIds = topology.getMembers(NodeRole.CATALOG).stream()
                 .map(Member::getId)
                 .toList();
-        List<String> newWitnessIds = Stream.concat(
+        clusterState = topology.getState();
+        // Records stay unreplicated above all while the intake nodes are down, but a verdict needs a join worker.
+        List<String> newWitnessIds = Stream.of(
                         catalogIds.stream(),
-                        topology.getMembers(NodeRole.INTAKE).stream()
-                                .limit(INTAKE_WITNESS_COUNT)
-                                .map(Member::getId))
+                        selectWorkerIds(topology, role -> role == NodeRole.INTAKE),
+                        selectWorkerIds(topology, role -> role != NodeRole.INTAKE))
+                .flatMap(ids -> ids)
                 .toList();
         if (!newWitnessIds.equals(witnessIds)) {
             witnessIds = newWitnessIds;
@@ -81,11 +86,19 @@ final class RunRegistration {
         }
     }
 
+    private static Stream<String> selectWorkerIds(Topology topology, Predicate<NodeRole> hasRole) {
+        return topology.getWorkers().stream()
+                .filter(worker -> hasRole.test(worker.getRole()))
+                .limit(WORKER_WITNESSES_PER_KIND)
+                .map(Member::getId);
+    }
+
     void recordReply(String witnessId, DiskProgress reply) {
         if (isClosed || !witnessIds.contains(witnessId)) {
             return;
         }
-        long number = reply.getProgressByGroupIdOrDefault(ENTRY_ID, GroupProgress.getDefaultInstance())
+        long number = ClusterIdentities.discardForeignProgress(clusterState, reply)
+                .getProgressByGroupIdOrDefault(ENTRY_ID, GroupProgress.getDefaultInstance())
                 .getIncarnation();
         boolean isFirstReply = numberByWitnessId.put(witnessId, number) == null;
         if (number > diskNumber && number != run.getNumber()) {
@@ -110,7 +123,7 @@ final class RunRegistration {
     /** The wall time only makes it unlikely that a number is used again after the loss of the witnesses' disks. */
     private void chooseNumber() {
         long witnessedNumber = Collections.max(numberByWitnessId.values());
-        if (witnessedNumber < diskNumber) {
+        if (catalogIds.stream().allMatch(id -> numberByWitnessId.getOrDefault(id, 0L) < diskNumber)) {
             onMismatch.accept(
                     "the catalog replicas have no record of the coordinator's last run, so its disk may be old");
         }
@@ -136,6 +149,7 @@ final class RunRegistration {
         if (hasComparedDisk() && numberByWitnessId.containsKey(witnessId)) {
             DiskProgress.Builder report = DiskProgress.newBuilder()
                     .setNodeId(context.nodeId())
+                    .setClusterId(ClusterIdentities.getClusterId(clusterState))
                     .putProgressByGroupId(
                             ENTRY_ID,
                             GroupProgress.newBuilder()

@@ -10,12 +10,17 @@ import io.shunt.api.ParcelHistory;
 import io.shunt.api.RuleMatcher;
 import io.shunt.decisionlog.history.FeedCursors;
 import io.shunt.decisionlog.spool.MemorySpool;
+import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.FeedCursor;
+import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.RemovedCoordinator;
 import io.shunt.query.execution.result.Decisions;
+import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -118,6 +123,52 @@ class GapTest {
         cluster.spoolFiles = backup;
 
         assertCovered(cluster.startCoordinator().readFeed(null).gaps(), time);
+    }
+
+    @Test
+    void oldDiskIsAGapIfOnlyAJoinWorkerKnowsTheLaterRun() {
+        ClusterState.Builder state = cluster.topology.getState().toBuilder();
+        state.addMembersBuilder().setId("rule-0").setAddress("rule-0").setRole(NodeRole.RULE);
+        cluster.topology = new Topology(state.build());
+        var workerDisk = new MemoryDisk();
+        var witnessDisk = new MemoryDisk();
+        cluster.startWitness("rule-0", workerDisk);
+        cluster.startWitness("catalog-0", witnessDisk);
+        cluster.startCoordinator().runFor(Duration.ofSeconds(1));
+        cluster.stopCoordinator();
+        MemorySpool.Files backup = cluster.spoolFiles.copy();
+        MemoryDisk witnessBackup = witnessDisk.copy();
+        cluster.crashIntakes(0, 1, 2, 3);
+        Instant time = cluster.startCoordinator().getTime();
+        cluster.recordScreen("lost");
+        cluster.runFor(Duration.ofMillis(10));
+        cluster.coordinator.crash();
+
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.startWitness(id, witnessBackup.copy()));
+        cluster.startWitness("rule-0", workerDisk);
+        cluster.restartIntakes(0, 1, 2, 3);
+        cluster.spoolFiles = backup;
+
+        assertCovered(cluster.startCoordinator().readFeed(null).gaps(), time);
+    }
+
+    @Test
+    void recordsVerdictsAndAGapIfTheWitnessesCannotReadTheirFiles() {
+        cluster.startCoordinator().runFor(Duration.ofSeconds(1));
+        Instant time = cluster.getTime();
+        cluster.stopCoordinator();
+        Disk unreadableDisk =
+                (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, _, _) -> {
+                    throw new IOException("Input/output error");
+                });
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.startWitness(id, unreadableDisk));
+
+        cluster.startCoordinator().runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.log.tryRecordNow(cluster.createDecisions(
+                        Decisions.QueryType.SCREEN, List.of(cluster.createScan(0, "P")), RuleMatcher.Match.CLEAR)))
+                .isTrue();
+        assertCovered(cluster.readFeed(null).gaps(), time);
     }
 
     @Test

@@ -46,6 +46,7 @@ import io.shunt.query.execution.result.Decisions;
 import io.shunt.query.plan.Snapshot;
 import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
+import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.write.QuorumWriter;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
@@ -217,7 +218,7 @@ final class TestCluster {
         startWitness(id, new MemoryDisk());
     }
 
-    void startWitness(String id, MemoryDisk disk) {
+    void startWitness(String id, Disk disk) {
         crashWitness(id);
         SimulatedNode node = network.addNode(id);
         witnessById.put(id, node);
@@ -282,7 +283,8 @@ final class TestCluster {
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> {
                     readStepCount++;
                     return readStepNanos;
-                }));
+                }),
+                new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000));
         intakeByIndex.put(index, new Intake(node, disk, replica));
         node.start(
                 topology,

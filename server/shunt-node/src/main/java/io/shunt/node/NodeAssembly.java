@@ -50,7 +50,6 @@ import io.shunt.query.execution.result.DecisionRecorder;
 import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
 import io.shunt.storage.disk.Disk;
-import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.write.QuorumWriter;
 import io.shunt.worker.FilteredScanSource;
 import io.shunt.worker.SliceReader;
@@ -89,7 +88,11 @@ public final class NodeAssembly implements Component {
     private boolean draining;
 
     /** What the event loops of a coordinator have in common. */
-    private record SharedState(LoopGroup<CoordinatorAdmin> admins, HeapBudget heap, SharedDeltas deltas) {}
+    private record SharedState(
+            LoopGroup<CoordinatorAdmin> admins,
+            LoopGroup<QuorumWriter> writers,
+            HeapBudget heap,
+            SharedDeltas deltas) {}
 
     /** Builds the node {@code context.nodeId()}. A production node passes {@link FaultDecorators#NONE}. */
     public NodeAssembly(ClusterFile clusterFile, NodeContext context, NodeResources resources, FaultDecorators faults)
@@ -99,7 +102,11 @@ public final class NodeAssembly implements Component {
                 context,
                 resources,
                 faults,
-                new SharedState(new LoopGroup<>(), new HeapBudget(resources.getMaxHeapBytes()), new SharedDeltas()));
+                new SharedState(
+                        new LoopGroup<>(),
+                        new LoopGroup<>(),
+                        new HeapBudget(resources.getMaxHeapBytes()),
+                        new SharedDeltas()));
     }
 
     private NodeAssembly(
@@ -159,7 +166,8 @@ public final class NodeAssembly implements Component {
         if (witness != null) {
             catalog.setAnnouncementListener(witness::recordAnnouncedTopology);
         }
-        var writer = add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run())));
+        var writer =
+                add(new QuorumWriter(context, onPinned -> catalog.requestPin(_ -> onPinned.run()), shared.writers()));
         if (LoopIds.getLoopIndex(context.nodeId()) == 0) {
             add(new IntakeProber(context));
         }
@@ -236,8 +244,6 @@ public final class NodeAssembly implements Component {
                 resources.createExecutor("scan-read"),
                 resources.createExecutor("scan-scrub")));
         replica.setCpuCores(getCores(member));
-        // A coordinator's runs must stay known if it shares its machine with the only catalog replica.
-        add(new ProgressWitness(context.loop(), new MemoryDisk(), resources.createExecutor("run-witness")));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
         add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::describeHealth));
         Worker worker = assembleWorker(
@@ -290,6 +296,8 @@ public final class NodeAssembly implements Component {
         if (rules != null) {
             rules.setLoadSource(worker::describeLoad);
         }
+        // A coordinator's runs must stay known if the catalog replicas return to old disks together with it.
+        add(new ProgressWitness(context.loop(), resources.openRunDisk(), resources.createExecutor("run-witness")));
         add(getSubscription());
         add(new StatusReporter(context, this::getUnreadyReason, (_, report) -> scorers.addToReport(report)));
         return worker;

@@ -11,6 +11,7 @@ import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
+import io.shunt.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public interface NodeResources {
 
     /** Returns an intake node's scan store, or a catalog replica's record of how far those have come. */
     Disk openDisk() throws IOException;
+
+    /** Returns a worker's record of the coordinators' runs. */
+    default Disk openRunDisk() {
+        return new MemoryDisk();
+    }
 
     /** Returns a catalog replica's log. */
     ReplicatedLog openLog(NodeContext context) throws IOException;

@@ -3,7 +3,6 @@ package io.shunt.catalog.placement;
 import io.shunt.api.ShuntException;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
-import io.shunt.protocol.GroupRedundancy;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
@@ -64,7 +63,8 @@ public final class PlacementChanges {
     /** Records that the groups for which {@code isLimited} holds grow to the default size when enough intake nodes exist. */
     public static void markDefaultSize(ClusterState.Builder topology, Predicate<ReplicaGroup> isLimited) {
         List<Integer> groupIds = topology.getGroupsList().stream()
-                .filter(group -> isLimited.test(group) && !GroupRedundancy.hasDefaultSize(topology, group))
+                .filter(group -> isLimited.test(group)
+                        && !topology.getDefaultSizeGroupIdsList().contains(group.getId()))
                 .map(ReplicaGroup::getId)
                 .toList();
         if (!groupIds.isEmpty() && FeatureGate.V0_6.isOpen(topology.build())) {

@@ -94,7 +94,9 @@ final class PlacementPlanner {
         } else {
             limitedGroupIds.addAll(shrunkGroupIds);
         }
-        PlacementChanges.markDefaultSize(next, group -> limitedGroupIds.contains(group.getId()));
+        PlacementChanges.markDefaultSize(
+                next,
+                group -> limitedGroupIds.contains(group.getId()) || GroupRedundancy.hasDefaultSize(unchanged, group));
         if (mayEndRebalance
                 && !policy.hasReturningZone()
                 && changedGroupIds.isEmpty()
@@ -238,8 +240,7 @@ final class PlacementPlanner {
     private List<String> selectLeavingMembers(ReplicaGroup group) {
         List<String> failedIds = listMembers(group, policy::hasFailed);
         if (group.hasChange()) {
-            // A later change cannot count the rows on this one's joining members, so only a stalled change is
-            // superseded.
+            // A later change cannot count the rows of an unfinished copy, so only a stalled change is superseded.
             boolean hasSpareSource = health.countServingMembers(group) > GroupChanges.getSourceQuorum(group);
             List<String> blockingIds = listMembers(
                     group,
@@ -390,12 +391,18 @@ final class PlacementPlanner {
 
     /** Starts no change unless the serving members that stay hold every confirmed row, and can answer sweeps during the copy. */
     private boolean tryStartChange(ReplicaGroup group, List<String> replicaIds, Quorums quorums) {
-        long servingCount = listMembers(group, nodeId -> replicaIds.contains(nodeId) && health.isServing(nodeId, group))
+        ReplicaGroup base = GroupChanges.addCopiedSources(
+                group,
+                nodeId -> FeatureGate.V0_6.isOpen(topology.getState())
+                        && replicaIds.contains(nodeId)
+                        && health.hasCopied(nodeId, group));
+        long servingCount = listMembers(group, nodeId -> replicaIds.contains(nodeId) && health.isServing(nodeId, base))
                 .size();
         if (servingCount < GroupChanges.getMinReadQuorum(group, quorums)
                 || replicaIds.stream().filter(health::isReachable).count() < quorums.writeQuorum()) {
             return false;
         }
+        setGroup(group, base);
         GroupChanges.startChange(
                 next,
                 ReconfigureGroup.newBuilder()
@@ -407,7 +414,6 @@ final class PlacementPlanner {
                                 .setWriteQuorum(quorums.confirmsSingleCopy() ? 2 : quorums.writeQuorum())
                                 .setReadQuorum(quorums.readQuorum()))
                         .build());
-        changedGroupIds.add(group.getId());
         scheduler.recordNewChange(
                 group, next.getGroups(topology.getState().getGroupsList().indexOf(group)));
         return true;

@@ -19,7 +19,6 @@ import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetDraining;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -505,8 +504,29 @@ class PlacementPlannerTest {
 
         planStep();
 
-        KnownIssue.expectFailure(
-                "not to be equal", () -> assertThat(state.getGroups(0)).isNotEqualTo(stalled));
+        assertThat(state.getGroups(0)).isNotEqualTo(stalled);
+        assertThat(state.getGroups(0).getChange().getSourcesList())
+                .containsExactlyInAnyOrder("intake-2", "intake-3", "intake-5");
+    }
+
+    @Test
+    void growsAGroupThatWasReducedBeforeTheUpgradeWasFinalized() {
+        createCluster(4, 4, 1);
+        state = state.toBuilder()
+                .setClusterVersion(ProtocolVersions.RELEASE.minVersion())
+                .build();
+        for (int index = 2; index < 4; index++) {
+            decommissionNode(index);
+            runToCompletion();
+        }
+        assertThat(state.getGroups(0).getReplicasList()).hasSize(2);
+
+        List.of(2, 3).forEach(index -> applyRequest(CatalogRequest.newBuilder().setAddMember(createNode(index, 4, 1))));
+        assertThat(GroupRedundancy.listUnderReplicatedGroups(new Topology(state), (_, _) -> true))
+                .hasSize(1);
+        runToCompletion();
+
+        assertThat(Quorums.fromGroup(state.getGroups(0))).isEqualTo(new Quorums(4, 3, 2));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.shunt.storage.store;
 
-import io.shunt.protocol.wire.ClusterState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -13,6 +12,7 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.storage.CopyThrottle;
 import io.shunt.storage.MergePermits;
@@ -156,6 +156,13 @@ public final class ScanStore implements SegmentWriter.Owner {
     /** Returns the name of a file that lacks rows or is unreadable, or null if none is known. */
     public @Nullable String findDamagedFile() {
         return loader.isWaitingForJournal() ? Journal.FILE_NAME : damage.findFileName();
+    }
+
+    /** Returns the name of the last segment or table, or without one that of the state. */
+    public String findNewestFileName() {
+        return segments.isEmpty()
+                ? StateFiles.FILE_NAMES.getFirst()
+                : segments.lastEntry().getValue().fileName;
     }
 
     public long getStartPosition() {

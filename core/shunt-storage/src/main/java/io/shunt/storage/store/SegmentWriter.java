@@ -1,7 +1,6 @@
 package io.shunt.storage.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
@@ -27,11 +26,6 @@ public final class SegmentWriter {
 
     /** The cost of a commit of merged rows alone. */
     private static final long MERGE_COMMIT_COST_NANOS = MILLISECONDS.toNanos(4);
-
-    /** A commit that runs for this many ticks has stalled. A pause of the process counts as one tick. */
-    private static final int STALL_TICK_COUNT = 10;
-
-    private static final long STALL_TICK_NANOS = SECONDS.toNanos(1);
 
     private static final int TARGET_SEGMENT_BYTES = 4 << 20;
     /** The heap that a batch takes until its acknowledgement, even if all its rows are duplicates. */
@@ -86,9 +80,6 @@ public final class SegmentWriter {
     private boolean writing;
     private long earliestStartNanos;
 
-    /** The ticks since the last commit started, or -1 while no tick is scheduled. */
-    private int commitTickCount = -1;
-
     /** The segment that receives the next commit, or 0 if that commit starts a new one. */
     private int segmentId;
 
@@ -120,21 +111,6 @@ public final class SegmentWriter {
     /** Returns why the last commit failed, or null if it succeeded. */
     public @Nullable String getFailure() {
         return failure;
-    }
-
-    /** Returns whether the disk blocks a commit. That is no {@link #getFailure}, because the commit may still succeed. */
-    public boolean isStalled() {
-        return writing && commitTickCount >= STALL_TICK_COUNT;
-    }
-
-    private void countCommitTick() {
-        commitTickCount = writing ? commitTickCount + 1 : -1;
-        if (commitTickCount == STALL_TICK_COUNT) {
-            LOG.error("A write to segment {} has blocked for {} s", Segment.formatFileName(segmentId), commitTickCount);
-        }
-        if (writing) {
-            loop.schedule(STALL_TICK_NANOS, this::countCommitTick);
-        }
     }
 
     void append(byte[] rows, int offset) {
@@ -273,10 +249,6 @@ public final class SegmentWriter {
             segmentStartMillis = timestamp.uptimeMillis();
         }
         writing = true;
-        if (commitTickCount < 0) {
-            loop.schedule(STALL_TICK_NANOS, this::countCommitTick);
-        }
-        commitTickCount = 0;
         // A token bucket: idle time earns one interval of credit, so that sparse writes are not delayed.
         long nowNanos = loop.nanoTime();
         earliestStartNanos = Math.max(earliestStartNanos, nowNanos - MAX_COMMIT_INTERVAL_NANOS)

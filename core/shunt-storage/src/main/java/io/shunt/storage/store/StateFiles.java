@@ -25,7 +25,7 @@ public final class StateFiles {
     public static final int FORMAT_VERSION = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
-    private static final List<String> FILE_NAMES = List.of("state-0", "state-1");
+    static final List<String> FILE_NAMES = List.of("state-0", "state-1");
     private static final int MAX_FILE_BYTES = 1 << 20;
     /** No protobuf message starts with this byte, whose wire type is invalid. */
     private static final byte GZIP_FIRST_BYTE = (byte) GZIPInputStream.GZIP_MAGIC;

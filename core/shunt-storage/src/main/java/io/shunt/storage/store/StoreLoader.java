@@ -107,8 +107,6 @@ final class StoreLoader {
             case LOADED ->
                 Optional.ofNullable(store.state.getFailure())
                         .or(() -> Optional.ofNullable(store.writer.getFailure()))
-                        .or(() -> Optional.of("cannot write scans: the disk does not answer")
-                                .filter(_ -> store.writer.isStalled()))
                         .orElse(store.damage.isRepairUnsaved ? "recording the repair of a file" : null);
         };
     }

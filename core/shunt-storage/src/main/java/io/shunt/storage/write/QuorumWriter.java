@@ -12,6 +12,8 @@ import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.runtime.LoopGroup;
+import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.Network;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
@@ -47,6 +49,9 @@ public final class QuorumWriter implements Component, ScanWriter {
     /** A group that has confirmed no batch for this long gets only half of that limit, which leaves the rest to the others. */
     private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
+    /** Of several groups, each may hold this multiple of the free memory, so a burst to one leaves a third of the limit. */
+    private static final int GROUP_TO_FREE_BYTES_RATIO = 2;
+
     private static final int TARGET_BATCH_BYTES = 128 << 10;
     private static final int BATCH_OVERHEAD_BYTES = 1 << 10;
     private static final long TIMER_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -57,16 +62,23 @@ public final class QuorumWriter implements Component, ScanWriter {
     private static final class Route {
         final ReplicaGroup group;
         final List<ReplicaLink> links;
+        final Backlog backlog;
 
         @Nullable
         Batch openBatch;
         /** The size of the first batch of the last flush, which predicts the next one. */
         int firstBatchBytes;
 
-        Route(ReplicaGroup group, List<ReplicaLink> links) {
+        Route(ReplicaGroup group, List<ReplicaLink> links, Backlog backlog) {
+            this.backlog = backlog;
             this.group = group;
             this.links = links;
         }
+    }
+
+    /** A group's share of {@link #pendingBytes}, in all of its epochs. */
+    private static final class Backlog {
+        long byteCount;
     }
 
     private record Station(Route route, int index) {}
@@ -77,10 +89,12 @@ public final class QuorumWriter implements Component, ScanWriter {
     private final EventLoop loop;
     private final Network network;
     private final TopologyPinner pinner;
+    private final LoopGroup<QuorumWriter> loopWriters;
     private final RetentionWindow window;
     private final ProgressReporter progressReporter;
     private final Map<String, Station> stationByName = new HashMap<>();
     private final Map<String, ReplicaLink> linkByNodeId = new HashMap<>();
+    private final Map<Integer, Backlog> backlogByGroupId = new HashMap<>();
     private final List<RoutedBatch> unsentBatches = new ArrayList<>();
     private final Map<Long, RoutedBatch> sentBatchById = new LinkedHashMap<>();
     private final Set<ReplicaLink> busyLinks = new LinkedHashSet<>();
@@ -104,6 +118,12 @@ public final class QuorumWriter implements Component, ScanWriter {
 
     /** The writer must get only pinned topologies. It calls {@code pinner} when a replica knows a later one. */
     public QuorumWriter(NodeContext context, TopologyPinner pinner) {
+        this(context, pinner, new LoopGroup<>());
+    }
+
+    /** Adds the writer to {@code loopWriters}, which all event loops of a coordinator share. */
+    public QuorumWriter(NodeContext context, TopologyPinner pinner, LoopGroup<QuorumWriter> loopWriters) {
+        this.loopWriters = loopWriters;
         this.pinner = pinner;
         this.loopId = context.nodeId();
         this.loop = context.loop();
@@ -113,6 +133,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         this.nextBatchId = loop.random().nextLong();
         this.retryCounter = context.metrics().getCounter("storage_write_retries_total");
         context.metrics().registerGauge("storage_unconfirmed_bytes", () -> pendingBytes);
+        loopWriters.add(loop, this);
     }
 
     /** Ignores the cluster file, whose groups and retention may differ from the catalog's. */
@@ -132,7 +153,7 @@ public final class QuorumWriter implements Component, ScanWriter {
             List<ReplicaLink> links = group.getReplicasList().stream()
                     .map(nodeId -> linkByNodeId.computeIfAbsent(nodeId, _ -> new ReplicaLink(network.getPeer(nodeId))))
                     .toList();
-            var route = new Route(group, links);
+            var route = new Route(group, links, backlogByGroupId.computeIfAbsent(group.getId(), _ -> new Backlog()));
             for (int index = 0; index < group.getStationsCount(); index++) {
                 stationByName.put(group.getStations(index), new Station(route, index));
             }
@@ -241,10 +262,10 @@ public final class QuorumWriter implements Component, ScanWriter {
                         route.group,
                         route.openBatch == null ? route.firstBatchBytes : TARGET_BATCH_BYTES / 4);
                 unsentBatches.add(new RoutedBatch(route.openBatch, route));
-                pendingBytes += BATCH_OVERHEAD_BYTES;
+                addPendingBytes(route, BATCH_OVERHEAD_BYTES);
             }
             route.openBatch.add(write, scan, station.index());
-            pendingBytes += getRowBytes(scan);
+            addPendingBytes(route, getRowBytes(scan));
         }
     }
 
@@ -293,12 +314,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
         ReplicaLink link = linkByNodeId.get(sender.getId());
         if (envelope.getStorage().hasProgressQuery()) {
-            AcknowledgedProgress progress =
-                    link == null ? AcknowledgedProgress.getDefaultInstance() : describeProgress(link);
-            sender.send(Envelope.newBuilder()
-                    .setStorage(StorageMessage.newBuilder()
-                            .setAcknowledgedProgress(progress.toBuilder().setLoopId(loopId)))
-                    .build());
+            answerProgressQuery(sender);
         }
         if (link == null || !envelope.getStorage().hasWriteReply()) {
             return;
@@ -323,7 +339,7 @@ public final class QuorumWriter implements Component, ScanWriter {
                 if (routed.batch().isDone()) {
                     unconfirmedSinceNanosByGroupId.remove(routed.route().group.getId());
                 }
-                releaseIfDone(routed.batch());
+                releaseIfDone(routed);
             }
         }
         link.flush(nowNanos, loop.wallTimeMillis(), flushIntervalNanos);
@@ -335,7 +351,30 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
     }
 
-    private AcknowledgedProgress describeProgress(ReplicaLink link) {
+    /** An intake node knows a writer by its first loop, and an idle loop may not notice for long that the node has restarted. */
+    private void answerProgressQuery(Peer sender) {
+        String nodeId = sender.getId();
+        Consumer<List<AcknowledgedProgress>> sendReply = parts -> {
+            AcknowledgedProgress.Builder progress =
+                    AcknowledgedProgress.newBuilder().setLoopId(loopId);
+            parts.forEach(progress::mergeFrom);
+            sender.send(Envelope.newBuilder()
+                    .setStorage(StorageMessage.newBuilder().setAcknowledgedProgress(progress))
+                    .build());
+        };
+        if (LoopIds.getLoopIndex(loopId) == 0) {
+            loopWriters.collectResults(
+                    loop, (writer, onResult) -> onResult.accept(writer.describeProgress(nodeId)), sendReply);
+        } else {
+            sendReply.accept(List.of(describeProgress(nodeId)));
+        }
+    }
+
+    private AcknowledgedProgress describeProgress(String nodeId) {
+        ReplicaLink link = linkByNodeId.get(nodeId);
+        if (link == null) {
+            return AcknowledgedProgress.getDefaultInstance();
+        }
         List<DiskProgress> connections = link.listAcknowledgedProgress();
         AcknowledgedProgress.Builder progress =
                 AcknowledgedProgress.newBuilder().addAllConnections(connections);
@@ -386,15 +425,22 @@ public final class QuorumWriter implements Component, ScanWriter {
                     "cause=memory: %d bytes of scans await confirmation, and the limit is %d"
                             .formatted(pendingBytes, MAX_PENDING_BYTES));
         }
+        long freeBytes = MAX_PENDING_BYTES - pendingBytes - writeBytes;
         return scans.stream()
                 .map(EncodedScan::station)
-                .filter(this::isStalled)
+                .filter(station -> isStalled(station) || exceedsShare(station, freeBytes))
                 .findFirst()
                 .map(station -> Failures.create(
                         ErrorCode.OVERLOADED,
-                        "cause=quorum: %d bytes of scans await confirmation, and the replicas of station=%s are not confirming writes"
+                        "cause=quorum: %d bytes of scans await confirmation, and the replicas of station=%s are not confirming writes in time"
                                 .formatted(pendingBytes, station)))
                 .orElse(null);
+    }
+
+    private boolean exceedsShare(String station, long freeBytes) {
+        return topology.getState().getGroupsCount() > 1
+                && requireNonNull(stationByName.get(station)).route().backlog.byteCount
+                        > GROUP_TO_FREE_BYTES_RATIO * freeBytes;
     }
 
     private boolean isStalled(String station) {
@@ -425,9 +471,15 @@ public final class QuorumWriter implements Component, ScanWriter {
         }
     }
 
-    private void releaseIfDone(Batch batch) {
+    private void addPendingBytes(Route route, long byteCount) {
+        pendingBytes += byteCount;
+        route.backlog.byteCount += byteCount;
+    }
+
+    private void releaseIfDone(RoutedBatch routed) {
+        Batch batch = routed.batch();
         if (batch.isDone() && sentBatchById.remove(batch.id) != null) {
-            pendingBytes -= batch.getSize() + BATCH_OVERHEAD_BYTES;
+            addPendingBytes(routed.route(), -(batch.getSize() + BATCH_OVERHEAD_BYTES));
         }
     }
 
@@ -437,7 +489,7 @@ public final class QuorumWriter implements Component, ScanWriter {
         // A copy, because an outcome's callback can write and flush.
         for (RoutedBatch routed : List.copyOf(sentBatchById.values())) {
             routed.batch().expire(nowNanos);
-            releaseIfDone(routed.batch());
+            releaseIfDone(routed);
             if (!routed.batch().isDone()) {
                 retry(routed, nowNanos);
             }

@@ -27,6 +27,7 @@ import io.shunt.query.execution.QueryObserver;
 import io.shunt.raft.RatisLog;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
+import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.worker.ThreadProcessor;
 import io.shunt.worker.TimeSlice;
 import java.io.IOException;
@@ -36,9 +37,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads and files of one event loop of a real node. */
 final class ServerResources extends ThreadResources {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerResources.class);
 
     private final ClusterFile clusterFile;
     private final ClusterConfig config;
@@ -98,6 +102,16 @@ final class ServerResources extends ThreadResources {
     public Disk openDisk() throws IOException {
         Disk disk = new FileDisk(options.dataDirectory().resolve("scans"));
         return faults == null ? disk : new SlowDisk(disk, faults::delayFsync);
+    }
+
+    @Override
+    public Disk openRunDisk() {
+        try {
+            return new FileDisk(options.dataDirectory().resolve("runs"));
+        } catch (IOException e) {
+            LOG.warn("Cannot create directory runs; the coordinators' run numbers stay in memory", e);
+            return new MemoryDisk();
+        }
     }
 
     @Override
