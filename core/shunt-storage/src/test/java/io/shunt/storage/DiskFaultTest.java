@@ -322,7 +322,7 @@ class DiskFaultTest {
         intake.syncNanos = MILLISECONDS.toNanos(1);
         intake.readNanos = MILLISECONDS.toNanos(1);
         intake.scrubNanos = MILLISECONDS.toNanos(1);
-        cluster.runFor(Duration.ofSeconds(120));
+        cluster.runFor(Duration.ofMinutes(2));
         assertThat(intake.replica.getUnreadyReason()).isNull();
         assertThat(intake.replica.describeHealth().getBytesByReadyGroupIdMap()).containsOnlyKeys(0);
     }

@@ -281,9 +281,15 @@ final class Shipper {
                 });
     }
 
-    /** Returns the postdating after an attempt. It grows if the replicas refused a slow transfer, which a fence may have overtaken. */
+    /**
+     * Returns the postdating after an attempt. It grows if the replicas refused a slow transfer, which a fence may have overtaken.
+     * It shrinks if they refused a fast one, which the postdating itself may have put too far ahead of their wall clocks.
+     */
     private static long computePostdatingNanos(long previousNanos, long elapsedNanos, long timeoutNanos) {
-        return elapsedNanos >= MIN_SLOW_TRANSFER_NANOS && elapsedNanos < timeoutNanos
+        if (elapsedNanos < MIN_SLOW_TRANSFER_NANOS) {
+            return previousNanos / 2;
+        }
+        return elapsedNanos < timeoutNanos
                 ? Math.min(MAX_POSTDATING_NANOS, elapsedNanos + 2 * previousNanos)
                 : previousNanos;
     }
