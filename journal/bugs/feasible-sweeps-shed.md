@@ -20,3 +20,8 @@ A capacity assumed 10% higher, no early refusals, and both together each left it
 So admitting more does not cure that seed. The 10% did cure seed 9394 under [another timing](partitioned-coordinator-sweeps.md), but was not measured on the workloads, and was not kept.
 
 Of 10,000 new seeds from 9200001 at 615d12fb, only 9205989 (`static`) and 9207270 (`hedge`) failed. Both have a lone rule worker, and one long sweep that gets 429 after the faults.
+
+**Two more seeds, traced.** 290000131 and 280007411 computed each sweep [once for every rule version](epoch-restarts-parts.md), and pass since that fix. 290003982 had stopped failing before it, for no known cause.
+
+The same log for 5007721 shows five sweeps of about 0.45 s of joins each, which arrive within 0.52 s and are due within 2.5 s of the first. The rest of a sixth, the screens and the short sweeps need over 0.25 s more, so one miss is inevitable, and the check excuses none.
+Four miss. The baseline has sent all rows to the worker when a rebase discards their verdicts, and its measured share then falls to 0.35.

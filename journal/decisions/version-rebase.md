@@ -74,4 +74,4 @@ could therefore miss a confirmed scan (P8). Without synchronized clocks a coordi
 | List the scans again, and keep the known rows (chosen) | Each request satisfies P8 by itself. `PartTest` shows that no row is joined twice |
 
 The Java client draws a call id whenever the application chooses the query id, so its own attempts still attach without reading again. The costs: an HTTP
-hedge repeats the reads, the first copy waits for them too, and the hedge of a recall runs in full.
+hedge repeats the reads, the first copy waits for them too. A recall [does the same](../bugs/repeated-queries.md).

@@ -11,6 +11,7 @@ import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.ExecutionMessage;
 import io.shunt.protocol.wire.PartQuery;
@@ -126,6 +127,23 @@ class PartTest {
         assertThat(cluster.loggedDecisions).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondRootAttachesUnderAnEpochThatKeepsThePartsGroup(boolean isFirstCancelledDuringThePin) {
+        cluster.pinDelayNanos = 10_000_000;
+        cluster.topology =
+                new Topology(cluster.topology.getState().toBuilder().setEpoch(1).build());
+        Request.Builder request = createRequest();
+        request.getPartBuilder().setTopologyEpoch(1);
+        secondRoot.requestPart(request);
+        if (isFirstCancelledDuringThePin) {
+            firstRoot.sendMessage(ClientMessage.newBuilder().setCancelRequestId(1));
+        }
+
+        assertExactResult(secondRoot.awaitResponse(), scans, 1);
+        assertPartRanOnce();
+    }
+
     @Test
     void partOutlivesTheCrashOfItsRoot() {
         firstRoot.node.crash();
@@ -155,7 +173,8 @@ class PartTest {
                 "stations",
                 "deadline",
                 "scorer_digest",
-                "topology_epoch",
+                "group",
+                "retention",
                 "matching_version"
             })
     void requestThatDiffersNeverAttaches(String difference) {
@@ -174,8 +193,14 @@ class PartTest {
                 request.getPartBuilder().setScorerDigest(1);
             }
             default -> {
-                cluster.topology = new Topology(
-                        cluster.topology.getState().toBuilder().setEpoch(1).build());
+                ClusterState.Builder state =
+                        cluster.topology.getState().toBuilder().setEpoch(1);
+                if (difference.equals("group")) {
+                    state.getGroupsBuilder(0).setEpoch(1);
+                } else {
+                    state.setRetentionMillis(state.getRetentionMillis() + 1);
+                }
+                cluster.topology = new Topology(state.build());
                 request.getPartBuilder().setTopologyEpoch(1);
             }
         }

@@ -229,7 +229,7 @@ class LongSweepTest {
         assertThat(readRowCounts).isSorted().endsWith((long) ROW_COUNT);
     }
 
-    /** Known issue for recalls and large screens. See journal/bugs/repeated-queries.md. */
+    /** Known issue for large screens. See journal/bugs/repeated-queries.md. */
     @ParameterizedTest
     @ValueSource(strings = {"sweep", "recall", "screen"})
     void repeatUnderTheSameQueryIdSharesTheWork(String type) {
@@ -268,11 +268,27 @@ class LongSweepTest {
             assertThat(joinedRowCount.sum()).as("joined rows").isLessThan(ROW_COUNT * 3 / 2);
             assertThat(copies).as("copies with few joined rows").noneMatch(CompletableFuture::isCompletedExceptionally);
         };
-        if (type.equals("sweep")) {
+        if (!type.equals("screen")) {
             assertThatCode(check::run).doesNotThrowAnyException();
         } else {
             KnownIssue.expectFailure("joined rows", check);
         }
+    }
+
+    @Test
+    void recallThatReusesAQueryIdCountsAScanThatWasConfirmedAfterTheFirstCall() {
+        RecallRequest recall = prepareRecallOfAllRows().allowOlderVersion();
+        CompletableFuture<QueryResult> first =
+                client.api().recall(recall, client.loop().nanoTime(), 7);
+        simulation.getScheduler().runFor(Duration.ofMillis(700));
+        Scan laterScan = generator.createScan(generator.getScanId(1, 0));
+        simulation.await(client.api().store(List.of(laterScan), Duration.ofSeconds(5)));
+
+        QueryResult second =
+                simulation.await(client.api().recall(recall, client.loop().nanoTime(), 7));
+
+        assertThat(second.rowCount()).isEqualTo(ROW_COUNT + 1);
+        assertThat(simulation.await(first).rowCount()).isBetween((long) ROW_COUNT, ROW_COUNT + 1L);
     }
 
     private record Screens(List<Long> deliveredVersions, double meanLatencyNanos) {}

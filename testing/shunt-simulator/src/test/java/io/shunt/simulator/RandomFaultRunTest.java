@@ -65,6 +65,13 @@ class RandomFaultRunTest {
         assertThat(RandomFaultRun.run(290003115).failures()).isEmpty();
     }
 
+    /** See journal/bugs/epoch-restarts-parts.md. */
+    @ParameterizedTest
+    @ValueSource(longs = {280007411, 290000131})
+    void answersLongSweepsThatAreRebasedWhileTheTopologyChanges(long seed) {
+        assertThat(RandomFaultRun.run(seed).failures()).isEmpty();
+    }
+
     /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
     @Test
     void answersFeasibleSweepsThatFillALoneWorker() {

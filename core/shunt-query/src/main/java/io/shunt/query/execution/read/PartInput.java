@@ -7,6 +7,9 @@ import io.shunt.protocol.wire.Failure;
 public sealed interface PartInput permits ScanExecution, RecallScan {
     void start(long nowNanos);
 
+    /** Reads every group again, so that the input has every scan that is confirmed by now. Known rows keep their scores and verdicts. */
+    void restartReads(long nowNanos);
+
     /** Moves unfinished reads to the members that their groups have in {@code newest}. Called on each tick. */
     void followMembers(Topology newest, long nowNanos);
 

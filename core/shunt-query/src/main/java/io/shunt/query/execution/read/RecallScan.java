@@ -147,16 +147,30 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
      * and verdicts.
      */
     public void rebase(Snapshot snapshot) {
-        reader.clear();
-        listedSlices.clear();
         rebaseCount++;
         deltas.releaseSharedDeltas(pipeline);
         pipeline.reserveMemory(-reservedDeltaBytes);
         reservedDeltaBytes = 0;
+        replacePass(snapshot);
+        startPass();
+    }
+
+    /** A pass that still waits for its delta has read nothing. */
+    @Override
+    public void restartReads(long nowNanos) {
+        DeltaService.Delta delta = pass.delta;
+        if (delta != null) {
+            replacePass(pass.snapshot);
+            startReads(delta);
+        }
+    }
+
+    private void replacePass(Snapshot snapshot) {
+        reader.clear();
+        listedSlices.clear();
         pass = new Pass(snapshot);
         pipeline.reopenInput();
         pipeline.getVersionSwitch().discardDemands(deltas.nanoTime());
-        startPass();
     }
 
     private void startPass() {
@@ -165,15 +179,16 @@ public final class RecallScan implements PartInput, SliceReader.Owner {
                 query.getSinceVersion(),
                 pass.snapshot,
                 previousScoring == null ? Scope.CHANGES : Scope.CHANGES_AND_SCORE_RULES);
-        loadDelta(key, query.getProposal(), delta -> {
-            pass.delta = delta;
-            stepEndNanos = computeStepEndNanos(deltas.nanoTime());
-            var filter =
-                    new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes(), query.hasStep());
-            pipeline.getAdaptivePlan().startFilter(filter, deltas.nanoTime());
-            ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
-            continueReads(deltas.nanoTime());
-        });
+        loadDelta(key, query.getProposal(), this::startReads);
+    }
+
+    private void startReads(DeltaService.Delta delta) {
+        pass.delta = delta;
+        stepEndNanos = computeStepEndNanos(deltas.nanoTime());
+        var filter = new DeltaFilterModel(delta.encoding().size(), delta.index().getHeapBytes(), query.hasStep());
+        pipeline.getAdaptivePlan().startFilter(filter, deltas.nanoTime());
+        ((PlanNode.QuorumScan) pipeline.getPlan().getLeaf()).ranges().forEach(this::addGroup);
+        continueReads(deltas.nanoTime());
     }
 
     private void loadDelta(SharedDeltas.Key key, ByteString proposal, Consumer<DeltaService.Delta> step) {

@@ -107,7 +107,7 @@ public final class ScanExecution implements PartInput {
         }
     }
 
-    /** Lists every group again, so that the input has every scan that is confirmed by now. */
+    @Override
     public void restartReads(long nowNanos) {
         pipeline.reopenInput();
         openReads.clear();

@@ -3,8 +3,10 @@ package io.shunt.query.execution.sweep;
 import io.shunt.api.ErrorCode;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.Failures;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.PartQuery;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.SweepQuery;
 import io.shunt.query.execution.ClientRequest;
@@ -100,27 +102,45 @@ final class PartExecution implements RowPipeline.Listener {
     }
 
     /**
-     * Returns whether this part can give {@code request} every scan that was confirmed before its call. A recall does
-     * not restart its reads for another call.
+     * Returns whether this part can give {@code request} every scan that was confirmed before its call. The step of a job does not
+     * restart its reads for another call.
      */
     boolean canServe(ClientRequest request) {
         PartQuery first = firstRequest.message().getPart();
         PartQuery part = request.message().getPart();
-        return (coveredCallIds.contains(part.getCallId()) || scan instanceof ScanExecution)
+        return (coveredCallIds.contains(part.getCallId())
+                        || !getQuery().getRecall().hasStep())
                 && request.message().getSweep().equals(firstRequest.message().getSweep())
                 && part.getTokenHash().equals(first.getTokenHash())
                 // Under another matcher, a where selects other rows.
                 && part.getMatchingVersion() == first.getMatchingVersion()
                 && part.getScorerDigest() == first.getScorerDigest()
-                && part.getTopologyEpoch() == first.getTopologyEpoch()
+                && (part.getTopologyEpoch() == first.getTopologyEpoch() || readsAlikeUnder(registry.getTopology()))
                 && request.deadlineNanos() - firstRequest.deadlineNanos() < request.getTimeoutNanos() / 4;
+    }
+
+    /** Returns whether a new part would read the same replicas. Most epochs change something else, such as a job's checkpoint. */
+    private boolean readsAlikeUnder(Topology newest) {
+        for (String station : getQuery().getStationsList()) {
+            ReplicaGroup group = topology.requireGroup(station);
+            if (!group.equals(newest.findGroup(station))
+                    || topology.isGroupEmpty(group.getId()) != newest.isGroupEmpty(group.getId())) {
+                return false;
+            }
+        }
+        ClusterState state = topology.getState();
+        ClusterState newestState = newest.getState();
+        return state.getRetentionMillis() == newestState.getRetentionMillis()
+                && state.getClusterVersion() == newestState.getClusterVersion()
+                && state.getCatalogId() == newestState.getCatalogId()
+                && state.getLineage().equals(newestState.getLineage());
     }
 
     void attach(PartSubscription subscription, long nowNanos) {
         subscriptions.add(subscription);
         if (coveredCallIds.add(subscription.request.message().getPart().getCallId())) {
             subscriptions.forEach(PartSubscription::stopResponding);
-            pipeline.runStep(nowNanos, () -> ((ScanExecution) scan).restartReads(nowNanos));
+            pipeline.runStep(nowNanos, () -> scan.restartReads(nowNanos));
         }
         if (!pipeline.isClosed()
                 && subscription.request.message().getPart().getRuleVersion()

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of sweeps that this coordinator computes. A part lasts until every root has released it, or its deadline. */
 public final class PartRegistry {
@@ -89,7 +90,8 @@ public final class PartRegistry {
                         subscription.tracker.createHistory(),
                         loop.random());
         partByKey.put(Key.of(query), part);
-        partByRequest.put(request.key(), part);
+        PartExecution retainedPart = partByRequest.put(request.key(), part);
+        closeIfUnused(retainedPart);
         subscription.setPart(part);
         part.attach(subscription, nowNanos);
         if (isNew) {
@@ -135,8 +137,19 @@ public final class PartRegistry {
                 * Math.min(seconds, getTopology().getState().getRetentionMillis() / 1e3);
     }
 
+    /** Keeps the running part of the same call while {@code request} waits for a pin, although its predecessor is cancelled meanwhile. */
+    void retainPart(ClientRequest request) {
+        PartExecution runningPart = partByKey.get(Key.of(request.message().getSweep()));
+        if (runningPart != null) {
+            partByRequest.put(request.key(), runningPart);
+        }
+    }
+
     public void releasePart(ClientRequest.Key key) {
-        PartExecution part = partByRequest.remove(key);
+        closeIfUnused(partByRequest.remove(key));
+    }
+
+    private void closeIfUnused(@Nullable PartExecution part) {
         if (part != null && !partByRequest.containsValue(part)) {
             closePart(part);
         }

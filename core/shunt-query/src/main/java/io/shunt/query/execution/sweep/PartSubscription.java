@@ -43,6 +43,7 @@ public final class PartSubscription extends QueryExecution {
             recordPinned();
             registry.subscribe(this, nowNanos);
         } else {
+            registry.retainPart(request);
             // The root's pin is older than this one, so this one has at least the root's groups and members.
             requestPin(pins, _ -> registry.subscribe(this, nanoTime()));
         }
@@ -139,6 +140,8 @@ public final class PartSubscription extends QueryExecution {
     protected void onEnded(long nowNanos) {
         if (part != null) {
             part.detach(this);
+        } else {
+            registry.releasePart(request.key());
         }
     }
 
