@@ -29,6 +29,7 @@ import io.shunt.protocol.wire.StorageMessage;
 import io.shunt.protocol.wire.WriteBatch;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.OverlayDisk;
+import io.shunt.storage.store.FileThresholds;
 import io.shunt.storage.store.HistoryReader;
 import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
@@ -84,7 +85,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             Disk baseDisk,
             BackgroundExecutor writeExecutor,
             BackgroundExecutor readExecutor) {
-        this(context, pinner, baseDisk, writeExecutor, readExecutor, readExecutor);
+        this(context, pinner, baseDisk, FileThresholds.DEFAULT, writeExecutor, readExecutor, readExecutor);
     }
 
     /**
@@ -97,6 +98,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             NodeContext context,
             TopologyPinner pinner,
             Disk baseDisk,
+            FileThresholds thresholds,
             BackgroundExecutor baseWriteExecutor,
             BackgroundExecutor baseReadExecutor,
             BackgroundExecutor scrubExecutor) {
@@ -108,60 +110,62 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.pinner = pinner;
         this.epochGate = new EpochGate(pinner);
         var disk = new OverlayDisk(baseDisk);
-        this.store = new ScanStore(context, pinner, disk, writeExecutor, readExecutor, new ScanStore.Listener() {
-            @Override
-            public void onOpened() {
-                if (topology.getEpoch() > 0) {
-                    store.updateRetention(topology);
-                }
-                replicaByGroupId.values().forEach(replica -> openReplica(replica, /* wasAbsent= */ false));
-                checkStoredGroups();
-            }
-
-            @Override
-            public void onStationsChanged(Set<StoredStation> stations) {
-                stationCheck.checkChange(stations, topology);
-            }
-
-            @Override
-            public void checkStartPosition(Runnable onChecked) {
-                rollbackDetector.runAfterCheck(onChecked);
-            }
-
-            @Override
-            public void onCommit() {
-                rollbackDetector.reportProgress();
-                for (GroupReplica replica : replicaByGroupId.values()) {
-                    if (replica.getState() == ReplicaState.SERVING_FROM_MEMORY) {
-                        replica.advance();
+        this.store =
+                new ScanStore(context, pinner, disk, thresholds, writeExecutor, readExecutor, new ScanStore.Listener() {
+                    @Override
+                    public void onOpened() {
+                        if (topology.getEpoch() > 0) {
+                            store.updateRetention(topology);
+                        }
+                        replicaByGroupId.values().forEach(replica -> openReplica(replica, /* wasAbsent= */ false));
+                        checkStoredGroups();
                     }
-                }
-            }
 
-            @Override
-            public void onProgress() {
-                replicaByGroupId.values().forEach(GroupReplica::advance);
-                dismissDamageOfFormerGroups();
-                scrubber.verifyTables();
-            }
+                    @Override
+                    public void onStationsChanged(Set<StoredStation> stations) {
+                        stationCheck.checkChange(stations, topology);
+                    }
 
-            @Override
-            public boolean requestRowReplacement() {
-                replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
-                return topology.getEpoch() > 0 && streamRecoveringReplicas().allMatch(GroupReplica::canReplaceRows);
-            }
+                    @Override
+                    public void checkStartPosition(Runnable onChecked) {
+                        rollbackDetector.runAfterCheck(onChecked);
+                    }
 
-            @Override
-            public boolean isSpare() {
-                return replicaByGroupId.isEmpty()
-                        && store.state.getGroupIds().stream().allMatch(ScanReplica.this::hasLeftGroup);
-            }
+                    @Override
+                    public void onCommit() {
+                        rollbackDetector.reportProgress();
+                        for (GroupReplica replica : replicaByGroupId.values()) {
+                            if (replica.getState() == ReplicaState.SERVING_FROM_MEMORY) {
+                                replica.advance();
+                            }
+                        }
+                    }
 
-            @Override
-            public void afterWaiters() {
-                writeHandler.sendReplies();
-            }
-        });
+                    @Override
+                    public void onProgress() {
+                        replicaByGroupId.values().forEach(GroupReplica::advance);
+                        dismissDamageOfFormerGroups();
+                        scrubber.verifyTables();
+                    }
+
+                    @Override
+                    public boolean requestRowReplacement() {
+                        replicaByGroupId.values().forEach(GroupReplica::exchangeStatus);
+                        return topology.getEpoch() > 0
+                                && streamRecoveringReplicas().allMatch(GroupReplica::canReplaceRows);
+                    }
+
+                    @Override
+                    public boolean isSpare() {
+                        return replicaByGroupId.isEmpty()
+                                && store.state.getGroupIds().stream().allMatch(ScanReplica.this::hasLeftGroup);
+                    }
+
+                    @Override
+                    public void afterWaiters() {
+                        writeHandler.sendReplies();
+                    }
+                });
         Metrics metrics = context.metrics();
         this.reader = new PageReader(store, disk, readExecutor, metrics);
         this.readHandler = new ReadHandler(store, this::findReadableReplica);

@@ -16,9 +16,9 @@ import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.retention.RetentionWindow;
 import io.shunt.storage.store.Blocks;
+import io.shunt.storage.store.FileThresholds;
 import io.shunt.storage.store.Journal;
 import io.shunt.storage.store.ScanIndex;
-import io.shunt.storage.store.Scrubber;
 import io.shunt.storage.store.Segment;
 import io.shunt.storage.store.StateFiles;
 import io.shunt.testkit.KnownIssue;
@@ -145,7 +145,7 @@ class DiskFaultTest {
         MemoryDisk disk = cluster.get(0).disk;
         damageFirstSegment(disk, deleted);
 
-        cluster.runFor(Duration.ofNanos(2 * Scrubber.INTERVAL_NANOS));
+        cluster.runFor(FileThresholds.DEFAULT.scrubInterval().multipliedBy(2));
 
         assertThat(cluster.get(0).getMetric("storage_corruptions_total")).isEqualTo(1);
         assertThat(cluster.get(0).getMetric("storage_repaired_rows_total")).isEqualTo(deleted ? 15 : 5);
@@ -514,7 +514,7 @@ class DiskFaultTest {
 
         for (int startCount = 0; startCount < 2; startCount++) {
             single.restartAll();
-            single.runFor(Duration.ofNanos(Scrubber.INTERVAL_NANOS).plusSeconds(1));
+            single.runFor(FileThresholds.DEFAULT.scrubInterval().plusSeconds(1));
             assertThat(single.readKeys(0)).isEqualTo(keys);
         }
 

@@ -27,6 +27,7 @@ import io.shunt.protocol.wire.ScanRange;
 import io.shunt.protocol.wire.ScanSlice;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.FileThresholds;
 import io.shunt.storage.write.QuorumWriter;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -86,6 +87,7 @@ final class TestCluster {
                     node.getContext(),
                     this::pinTopology,
                     new ObservedDisk(),
+                    FileThresholds.DEFAULT,
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
                     new ObservedReadExecutor(),
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos));

@@ -48,6 +48,7 @@ import io.shunt.storage.ProgressWitness;
 import io.shunt.storage.ScanReplica;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.FileThresholds;
 import io.shunt.storage.write.QuorumWriter;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedNetwork;
@@ -279,6 +280,7 @@ final class TestCluster {
                 node.getContext(),
                 onPinned -> node.getLoop().execute(onPinned),
                 disk,
+                FileThresholds.DEFAULT,
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> 1_000_000),
                 new SimulatedBackgroundExecutor(node.getLoop(), () -> {
                     readStepCount++;

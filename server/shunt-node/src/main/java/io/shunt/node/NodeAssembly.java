@@ -240,6 +240,7 @@ public final class NodeAssembly implements Component {
                 context,
                 pinner,
                 disk,
+                resources.getFileThresholds(),
                 resources.createExecutor("scan-write"),
                 resources.createExecutor("scan-read"),
                 resources.createExecutor("scan-scrub")));

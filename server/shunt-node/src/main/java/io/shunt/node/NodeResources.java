@@ -12,6 +12,7 @@ import io.shunt.protocol.runtime.Processor;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.FileThresholds;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ public interface NodeResources {
     /** Returns a worker's record of the coordinators' runs. */
     default Disk openRunDisk() {
         return new MemoryDisk();
+    }
+
+    default FileThresholds getFileThresholds() {
+        return FileThresholds.DEFAULT;
     }
 
     /** Returns a catalog replica's log. */

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Checks P9: it compares the verdicts that clients received with the pages of the feed, read from its start to after the last
@@ -97,9 +98,16 @@ public final class DecisionChecker {
      * @param lossTimesByCoordinator when each coordinator lost power or its disk. A mere crash excuses nothing
      */
     public List<Violation> finish(Map<String, List<Instant>> lossTimesByCoordinator) {
+        return finish(lossTimesByCoordinator, _ -> false);
+    }
+
+    /** As {@link #finish(Map)}, where any gap may replace the record of a query if {@code mayHaveExpired} accepts its start. */
+    public List<Violation> finish(
+            Map<String, List<Instant>> lossTimesByCoordinator, Predicate<Instant> mayHaveExpired) {
         for (Delivery delivery : deliveries) {
             if (!scansByContent.containsKey(delivery.content())
-                    && gaps.stream().noneMatch(gap -> isExcused(delivery, gap, lossTimesByCoordinator))) {
+                    && gaps.stream()
+                            .noneMatch(gap -> isExcused(delivery, gap, lossTimesByCoordinator, mayHaveExpired))) {
                 addViolation("the feed has neither a record nor a gap for the verdict received at %s: %s"
                         .formatted(delivery.receivedAt(), delivery.content()));
             }
@@ -108,10 +116,14 @@ public final class DecisionChecker {
     }
 
     private static boolean isExcused(
-            Delivery delivery, DecisionHistory.Gap gap, Map<String, List<Instant>> lossTimesByCoordinator) {
+            Delivery delivery,
+            DecisionHistory.Gap gap,
+            Map<String, List<Instant>> lossTimesByCoordinator,
+            Predicate<Instant> mayHaveExpired) {
         return overlaps(gap, delivery.sentAt(), delivery.receivedAt())
-                && lossTimesByCoordinator.getOrDefault(gap.coordinator(), List.of()).stream()
-                        .anyMatch(time -> !time.isBefore(delivery.sentAt()));
+                && (mayHaveExpired.test(delivery.sentAt())
+                        || lossTimesByCoordinator.getOrDefault(gap.coordinator(), List.of()).stream()
+                                .anyMatch(time -> !time.isBefore(delivery.sentAt())));
     }
 
     static boolean overlaps(DecisionHistory.Gap gap, Instant from, Instant to) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Follows the decision feed with one cursor through the faults of a run, and compares it with every result of the load. */
 final class FeedDriver {
@@ -78,6 +79,11 @@ final class FeedDriver {
 
     /** Reads the rest of the feed on the repaired cluster, and returns the failures. */
     List<String> finish() {
+        return finish(_ -> false);
+    }
+
+    /** As {@link #finish()}, where a gap may replace the record of a query if {@code mayHaveExpired} accepts its start. */
+    List<String> finish(Predicate<Instant> mayHaveExpired) {
         long endNanos = scheduler.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
         scheduler.runFor(Duration.ofSeconds(3));
         while (scheduler.nanoTime() < endNanos
@@ -95,7 +101,7 @@ final class FeedDriver {
                                 .map(FeedDriver::toTime)
                                 .toList()));
         return hasCaughtUp
-                ? checker.finish(lossTimesByCoordinator).stream()
+                ? checker.finish(lossTimesByCoordinator, mayHaveExpired).stream()
                         .map(Violation::toString)
                         .toList()
                 : List.of("liveness: the feed has not caught up after the faults ended");

@@ -7,7 +7,6 @@ import io.shunt.catalog.ReplicatedLog;
 import io.shunt.catalog.distribution.IndexCache;
 import io.shunt.catalog.witness.WitnessStore;
 import io.shunt.coordinator.Coordinator;
-import io.shunt.decisionlog.spool.MemorySpool;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.node.NodeAssembly;
 import io.shunt.node.NodeResources;
@@ -28,6 +27,7 @@ import io.shunt.protocol.wire.RecoveryRequest;
 import io.shunt.query.execution.QueryObserver;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.storage.store.FileThresholds;
 import io.shunt.testkit.SimulatedBackgroundExecutor;
 import io.shunt.testkit.SimulatedHost;
 import io.shunt.testkit.SimulatedNetwork;
@@ -63,7 +63,7 @@ final class Machine {
     private final List<SlowRequest> slowRequests = new ArrayList<>();
     private MemoryDisk disk = new MemoryDisk();
     private WitnessStore witnessStore = new WitnessStore.InMemory();
-    private MemorySpool.Files spoolFiles = new MemorySpool.Files();
+    private SpoolDisk spoolDisk;
     /** When the spool may have lost records, on the virtual clock. */
     private final List<Long> spoolLossNanos = new ArrayList<>();
 
@@ -86,12 +86,14 @@ final class Machine {
             IndexCache indexCache,
             CostProfile costs,
             List<SimulatedHost> hosts,
+            StorageProfile storage,
             boolean checksInvariants) {}
 
     Machine(Node node, Environment environment) {
         this.node = node;
         this.environment = environment;
         random = environment.scheduler().splitRandom();
+        spoolDisk = environment.storage().createSpoolDisk();
     }
 
     Node getNode() {
@@ -210,9 +212,9 @@ final class Machine {
         }
         if (losesPower) {
             disk.losePower(random);
-            spoolFiles.losePower();
             spoolLossNanos.add(environment.scheduler().nanoTime());
         }
+        spoolDisk.endProcess(losesPower);
         loops.clear();
     }
 
@@ -224,7 +226,7 @@ final class Machine {
     void replaceDisk(Fault.Disk state, int snapshotId) {
         if (state != Fault.Disk.KEEP) {
             witnessStore = new WitnessStore.InMemory();
-            spoolFiles = new MemorySpool.Files();
+            spoolDisk = environment.storage().createSpoolDisk();
             spoolLossNanos.add(environment.scheduler().nanoTime());
         }
         if (state != Fault.Disk.KEEP && node.role() == Role.CATALOG) {
@@ -378,9 +380,13 @@ final class Machine {
         }
 
         @Override
-        public Spool openDecisionSpool(NodeContext context) {
-            return new MemorySpool(
-                    spoolFiles, createExecutor("decision-spool"), LoopIds.getLoopIndex(context.nodeId()) == 0);
+        public FileThresholds getFileThresholds() {
+            return environment.storage().thresholds();
+        }
+
+        @Override
+        public Spool openDecisionSpool(NodeContext context) throws IOException {
+            return spoolDisk.openSpool(context, createExecutor("decision-spool"));
         }
 
         @Override

@@ -2,9 +2,7 @@ package io.shunt.simulator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.shunt.client.WireClient;
 import io.shunt.protocol.runtime.Cancellable;
-import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReplicaGroup;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures empty if the seed passed
  * @param excusedMisses the misses of the liveness phase for which the join workers had no capacity
- * @param report null if the run ended early
+ * @param totals what happened, which shows whether the seeds reach the rare branches. Empty if the run ended early
+ * @param report null if the run ended early, and for an {@link AgingRun}
  */
 public record RandomFaultRun(
         long seed,
         Scenario scenario,
         List<String> failures,
         List<String> excusedMisses,
+        Map<String, Long> totals,
         @Nullable Report report) {
     private static final List<String> POLICIES =
             List.of("adaptive", "adaptive", "adaptive", "adaptive", "reroute-only", "greedy", "hedge", "static");
@@ -42,10 +43,15 @@ public record RandomFaultRun(
     private static final List<String> CHECKPOINTS = List.of("input", "scored", "joined");
 
     public static RandomFaultRun run(long seed) {
+        if (seed >= AgingRun.FIRST_SEED && seed <= AgingRun.LAST_SEED) {
+            return AgingRun.run(seed);
+        }
         Scenario scenario = drawScenario(seed);
         try {
-            Simulation simulation =
-                    new Simulation(scenario, /* requiresApproval= */ seed >= RandomWorkload.FIRST_PROPOSAL_SEED);
+            Simulation simulation = new Simulation(
+                    scenario,
+                    /* requiresApproval= */ seed >= RandomWorkload.FIRST_PROPOSAL_SEED,
+                    StorageProfile.DEFAULT);
             UnreliableCluster cluster = new UnreliableCluster(simulation.getCluster(), scenario.workload());
             simulation.getFeed().start();
             cluster.degradeNetwork();
@@ -92,7 +98,7 @@ public record RandomFaultRun(
             LivenessVerdict verdict = LivenessVerdict.judgeReport(report, ledger);
             failures.addAll(verdict.failures());
             failures.addAll(findBusyNodes(simulation, cluster.getIdleTimeout(ControlDriver.AUDIT_DEADLINE), "audit"));
-            ClusterState topology = readTopology(simulation);
+            ClusterState topology = simulation.readTopology();
             failures.addAll(findUnrestoredMembers(simulation, topology.getMembersList()));
             topology.getGroupsList().stream()
                     .filter(ReplicaGroup::hasChange)
@@ -106,11 +112,9 @@ public record RandomFaultRun(
             failures.addAll(simulation.checkProposals());
             failures.addAll(findSuspectingCoordinators(simulation));
             failures.addAll(simulation.getFeed().finish());
-            return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), report);
+            return new RandomFaultRun(seed, scenario, failures, verdict.excusedMisses(), countEvents(report), report);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
-            StringWriter stackTrace = new StringWriter();
-            e.printStackTrace(new PrintWriter(stackTrace));
-            return new RandomFaultRun(seed, scenario, List.of(stackTrace.toString()), List.of(), null);
+            return createFailure(scenario, e);
         }
     }
 
@@ -137,13 +141,24 @@ public record RandomFaultRun(
                 /* checksInvariants= */ true);
     }
 
-    private static ClusterState readTopology(Simulation simulation) {
-        CatalogRequest request =
-                CatalogRequest.newBuilder().setGetTopology(true).build();
-        return simulation
-                .await(WireClient.of(simulation.getCluster().startClient().api())
-                        .callCatalog(request, Duration.ofSeconds(5)))
-                .getTopology();
+    static RandomFaultRun createFailure(Scenario scenario, Throwable failure) {
+        StringWriter stackTrace = new StringWriter();
+        failure.printStackTrace(new PrintWriter(stackTrace));
+        return new RandomFaultRun(
+                scenario.workload().seed(), scenario, List.of(stackTrace.toString()), List.of(), Map.of(), null);
+    }
+
+    private static Map<String, Long> countEvents(Report report) {
+        Map<String, Long> totals = new TreeMap<>();
+        totals.put("checked queries", report.checked().queries());
+        totals.put("checked rows", report.checked().rows() + report.checked().auditedRows());
+        report.faults().forEach(mark -> totals.merge("fault " + mark.kind(), 1L, Long::sum));
+        report.classes()
+                .values()
+                .forEach(summary ->
+                        summary.errors().forEach((code, count) -> totals.merge("error " + code, count, Long::sum)));
+        report.counters().forEach((name, value) -> totals.put("metric " + name, Math.round(value)));
+        return totals;
     }
 
     /** Without this check, the liveness phase could pass on the other members after {@link MembershipChurn} lost one. */

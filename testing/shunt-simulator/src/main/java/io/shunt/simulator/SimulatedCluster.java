@@ -57,6 +57,10 @@ final class SimulatedCluster implements FaultTarget {
     private long traceHash;
 
     SimulatedCluster(VirtualScheduler scheduler, Scenario scenario) {
+        this(scheduler, scenario, StorageProfile.DEFAULT);
+    }
+
+    SimulatedCluster(VirtualScheduler scheduler, Scenario scenario, StorageProfile storage) {
         this.scheduler = scheduler;
 
         Workload.Cluster shape = scenario.workload().cluster();
@@ -93,6 +97,7 @@ final class SimulatedCluster implements FaultTarget {
                 scenario.hosts().stream()
                         .map(spec -> new SimulatedHost(scheduler, spec))
                         .toList(),
+                storage,
                 scenario.checksInvariants());
         shape.getNodes().forEach(node -> machineById.put(node.id(), new Machine(node, environment)));
     }
@@ -142,6 +147,13 @@ final class SimulatedCluster implements FaultTarget {
         process.getLoop().setSlowdown(0);
         process.start(engine);
         return new Client(process.getLoop(), new ShuntClient(engine, /* decodeExecutor= */ Runnable::run));
+    }
+
+    /** Returns the sum of each counter over all processes so far. */
+    Map<String, Double> sumCounters() {
+        Map<String, Double> totals = new HashMap<>();
+        getMachines().forEach(machine -> machine.addCounters(totals));
+        return totals;
     }
 
     /** Runs until every node is ready, and throws {@link UnreadyException} after {@code timeout}. */

@@ -1,6 +1,9 @@
 package io.shunt.simulator;
 
 import io.shunt.checker.ClientClocks;
+import io.shunt.client.WireClient;
+import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.protocol.wire.ClusterState;
 import io.shunt.simulator.SimulatedCluster.UnreadyException;
 import io.shunt.testkit.SimulatedEventLoop;
 import io.shunt.testkit.VirtualScheduler;
@@ -64,14 +67,14 @@ public final class Simulation {
 
     /** Starts the cluster, publishes the first catalog, and schedules the load from the start of warm-up. */
     Simulation(Scenario scenario) {
-        this(scenario, /* requiresApproval= */ false);
+        this(scenario, /* requiresApproval= */ false, StorageProfile.DEFAULT);
     }
 
-    Simulation(Scenario scenario, boolean requiresApproval) {
+    Simulation(Scenario scenario, boolean requiresApproval, StorageProfile storage) {
         this.scenario = scenario;
         workload = scenario.workload();
         scheduler = new VirtualScheduler(workload.createRandom("simulator", 0).nextLong());
-        cluster = new SimulatedCluster(scheduler, scenario);
+        cluster = new SimulatedCluster(scheduler, scenario, storage);
         cluster.getMachines().forEach(Machine::launch);
         cluster.awaitReady(READINESS_TIMEOUT);
 
@@ -88,9 +91,7 @@ public final class Simulation {
         scheduler.runFor(CONNECT_TIME);
 
         originNanos = scheduler.nanoTime() + workload.warmupNanos();
-        generator = new ScanGenerator(
-                workload,
-                Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).plusNanos(scheduler.nanoTime()));
+        generator = new ScanGenerator(workload, getTime());
         sampler = new MeasurementSampler(scheduler, cluster.getMachines(), clients, workload, originNanos);
         RowPredictor predictor = new RowPredictor(generator);
         feed = new FeedDriver(cluster, scheduler);
@@ -152,6 +153,16 @@ public final class Simulation {
 
     VirtualScheduler getScheduler() {
         return scheduler;
+    }
+
+    /** Returns the time of a correct wall clock. */
+    Instant getTime() {
+        return Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS).plusNanos(scheduler.nanoTime());
+    }
+
+    /** Returns the nodes that {@link #runFaults} has left dead. */
+    List<Node> getDeadNodes() {
+        return deadNodes;
     }
 
     /** Returns the virtual time at which warm-up ends. */
@@ -217,6 +228,13 @@ public final class Simulation {
             }
             warnings.add("the cluster did not recover without its dead nodes: " + e.getMessage());
         }
+    }
+
+    ClusterState readTopology() {
+        CatalogRequest request =
+                CatalogRequest.newBuilder().setGetTopology(true).build();
+        return await(WireClient.of(cluster.startClient().api()).callCatalog(request, Duration.ofSeconds(5)))
+                .getTopology();
     }
 
     <T extends @Nullable Object> T await(CompletableFuture<T> future) {

@@ -2,7 +2,6 @@ package io.shunt.cli.simulate;
 
 import io.shunt.simulator.RandomFaultRun;
 import io.shunt.simulator.Scenario;
-import io.shunt.workload.report.Report;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,26 +53,12 @@ final class RandomFaultsCommand implements Callable<Integer> {
         }
         excusedCount += run.excusedMisses().size();
         run.excusedMisses().forEach(miss -> out.println("seed=" + run.seed() + ": excused " + miss));
-        if (run.report() != null) {
-            addTotals(run.report());
-        }
+        run.totals().forEach((name, count) -> totals.merge(name, count, Long::sum));
         if (++finishedCount % PROGRESS_INTERVAL == 0 || finishedCount == seeds.getCount()) {
             out.printf(
                     "%d of %d seeds ran, %d failed, %d misses excused%n",
                     finishedCount, seeds.getCount(), failedCount, excusedCount);
             out.flush();
         }
-    }
-
-    /** Counts what happened, which shows whether the seeds reach the rare branches. */
-    private void addTotals(Report report) {
-        totals.merge("checked queries", report.checked().queries(), Long::sum);
-        totals.merge("checked rows", report.checked().rows() + report.checked().auditedRows(), Long::sum);
-        report.faults().forEach(mark -> totals.merge("fault " + mark.kind(), 1L, Long::sum));
-        report.classes()
-                .values()
-                .forEach(summary ->
-                        summary.errors().forEach((code, count) -> totals.merge("error " + code, count, Long::sum)));
-        report.counters().forEach((name, value) -> totals.merge("metric " + name, Math.round(value), Long::sum));
     }
 }

@@ -26,15 +26,8 @@ import org.slf4j.LoggerFactory;
  * deleted afterwards, and {@link #resolveLeftovers} ends what a crash has interrupted.
  */
 final class Compactor {
-    static final int TARGET_SOURCE_BYTES = 64 << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-    private static final int MIN_SOURCE_BYTES = 16 << 20;
-    /** Most sweeps read newer rows, which need no decompression. */
-    private static final long MIN_AGE_SECONDS = MINUTES.toSeconds(10);
-    /** With a shorter retention, a table would expire before it has repaid its CPU time. */
-    private static final long MIN_RETENTION_MILLIS = MINUTES.toMillis(30);
-    /** Beyond it, neither of those limits applies, because a start reads every segment. */
+    /** Beyond it, neither the minimum age nor the minimum retention applies, because a start reads every segment. */
     private static final long MAX_SEGMENT_TOTAL_BYTES = 4L << 30;
 
     /** The pause after a step, as a multiple of its duration, so that queries keep most of a limited CPU. */
@@ -147,8 +140,11 @@ final class Compactor {
                         .mapToLong(segment -> segment.length)
                         .sum()
                 > MAX_SEGMENT_TOTAL_BYTES;
-        List<Segment> sources =
-                isUrgent || store.window.getRetentionMillis() >= MIN_RETENTION_MILLIS ? findRun(isUrgent) : List.of();
+        List<Segment> sources = isUrgent
+                        || store.window.getRetentionMillis()
+                                >= store.thresholds.minTableRetention().toMillis()
+                ? findRun(isUrgent)
+                : List.of();
         if (!sources.isEmpty() && store.freeSpace.pollHasSpace()) {
             job = new Job(sources, isUrgent, store.state.allowsColumns(), disk);
             encodePart(job);
@@ -164,7 +160,8 @@ final class Compactor {
                 .mapToInt(segment -> segment.id)
                 .findFirst()
                 .orElse(0);
-        long maxSecond = MILLISECONDS.toSeconds(loop.wallTimeMillis()) - MIN_AGE_SECONDS;
+        long maxSecond = MILLISECONDS.toSeconds(loop.wallTimeMillis())
+                - store.thresholds.minTableAge().toSeconds();
         List<Segment> run = new ArrayList<>();
         long byteCount = 0;
         for (Segment segment : segmentById.headMap(endId, false).values()) {
@@ -174,7 +171,7 @@ final class Compactor {
                     && !store.state.manifest.wasDamaged(segment.id);
             boolean isOld = isUrgent || segment.maxEpochSecond < maxSecond;
             if (!run.isEmpty() && !(isIntact && isOld && canFollow(run, segment))) {
-                if (byteCount >= MIN_SOURCE_BYTES && isOld) {
+                if (byteCount >= store.thresholds.minTableSourceBytes() && isOld) {
                     return run;
                 }
                 run.clear();
@@ -183,7 +180,7 @@ final class Compactor {
             if (isIntact && isOld) {
                 run.add(segment);
                 byteCount += segment.length;
-                if (byteCount >= TARGET_SOURCE_BYTES) {
+                if (byteCount >= store.thresholds.targetTableSourceBytes()) {
                     return run;
                 }
             }

@@ -42,7 +42,7 @@ public final class ScanStore implements SegmentWriter.Owner {
 
     private static final Logger LOG = LoggerFactory.getLogger(ScanStore.class);
     private static final long MAINTENANCE_INTERVAL_NANOS = SECONDS.toNanos(1);
-    static final int MAX_SEGMENT_BYTES = 2 * Compactor.TARGET_SOURCE_BYTES;
+    static final int MAX_SEGMENT_BYTES = 2 * FileThresholds.DEFAULT.targetTableSourceBytes();
     private static final int SEGMENTS_PER_RETENTION = 16;
 
     public interface Listener {
@@ -83,6 +83,7 @@ public final class ScanStore implements SegmentWriter.Owner {
     public final FeedHorizon feedHorizon;
     public final RetiredSegments retiredSegments;
 
+    final FileThresholds thresholds;
     final SegmentDamage damage;
     final Compactor compactor;
     final SegmentPurger purger;
@@ -101,10 +102,12 @@ public final class ScanStore implements SegmentWriter.Owner {
             NodeContext context,
             TopologyPinner pinner,
             OverlayDisk disk,
+            FileThresholds thresholds,
             BackgroundExecutor writeExecutor,
             BackgroundExecutor readExecutor,
             Listener listener) {
         this.loop = context.loop();
+        this.thresholds = thresholds;
         this.listener = listener;
         this.index = new ScanIndex(loop);
         this.window = new RetentionWindow(loop);
@@ -339,6 +342,11 @@ public final class ScanStore implements SegmentWriter.Owner {
         return new Blocks.Timestamp(
                 uptimeOffsetMillis + NANOSECONDS.toMillis(loop.nanoTime()),
                 Math.min(loop.wallTimeMillis(), window.getSteadyMillis()));
+    }
+
+    @Override
+    public int getTargetSegmentBytes() {
+        return thresholds.targetSegmentBytes();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.shunt.storage.store;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
@@ -18,7 +16,6 @@ import java.util.stream.Stream;
  * tables without a pause, and from then on each file in turn.
  */
 public final class Scrubber {
-    public static final long INTERVAL_NANOS = SECONDS.toNanos(30);
 
     /** An array for a whole file would be allocated in the old generation, which only a full collection frees. */
     static final int BUFFER_BYTES = 512 << 10;
@@ -68,7 +65,7 @@ public final class Scrubber {
     }
 
     public void scheduleNextSegment() {
-        loop.schedule(INTERVAL_NANOS, this::scrubNextSegment);
+        loop.schedule(store.thresholds.scrubInterval().toNanos(), this::scrubNextSegment);
     }
 
     /** Goes from the newest segment to the oldest, so that a pass ends however fast segments are added. */

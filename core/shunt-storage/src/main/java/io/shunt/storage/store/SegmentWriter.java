@@ -27,7 +27,6 @@ public final class SegmentWriter {
     /** The cost of a commit of merged rows alone. */
     private static final long MERGE_COMMIT_COST_NANOS = MILLISECONDS.toNanos(4);
 
-    private static final int TARGET_SEGMENT_BYTES = 4 << 20;
     /** The heap that a batch takes until its acknowledgement, even if all its rows are duplicates. */
     private static final int PENDING_ACK_BYTES = 256;
 
@@ -36,6 +35,8 @@ public final class SegmentWriter {
     /** The part of the store that a commit needs. */
     interface Owner {
         Blocks.Timestamp getTimestamp();
+
+        int getTargetSegmentBytes();
 
         long getMaxSegmentAgeMillis();
 
@@ -240,7 +241,7 @@ public final class SegmentWriter {
             next = empty;
         }
         Blocks.Timestamp timestamp = owner.getTimestamp();
-        boolean segmentFull = segmentLength >= TARGET_SEGMENT_BYTES
+        boolean segmentFull = segmentLength >= owner.getTargetSegmentBytes()
                 || (segmentLength > 0
                         && timestamp.uptimeMillis() - segmentStartMillis >= owner.getMaxSegmentAgeMillis());
         if (segmentId == 0 || segmentFull) {

@@ -1,0 +1,28 @@
+package io.shunt.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AgingRunTest {
+    @Test
+    void keepsPromisesWhileNodesWriteTablesScrubAndPurge() {
+        List<RandomFaultRun> runs = LongStream.range(AgingRun.FIRST_SEED, AgingRun.FIRST_SEED + 6)
+                .mapToObj(RandomFaultRun::run)
+                .toList();
+
+        assertThat(runs)
+                .allSatisfy(run -> assertThat(run.failures())
+                        .as("bin/shunt simulate random-faults --seed %d", run.seed())
+                        .isEmpty());
+        for (String name : List.of(
+                "checked rows",
+                "nodes that purged",
+                "metric storage_tables_written_total",
+                "metric storage_scrubbed_bytes_total")) {
+            assertThat(runs).as(name).anyMatch(run -> run.totals().get(name) > 0);
+        }
+    }
+}
