@@ -260,7 +260,7 @@ class FeedTest {
         assertThat(listParcels(feed.decisions())).containsExactly("retained");
         assertThat(feed.gaps())
                 .singleElement()
-                .matches(gap -> gap.from().isBefore(lostTime) && gap.to().isAfter(lostTime));
+                .matches(gap -> gap.from() == null && gap.to().isAfter(lostTime));
         assertThat(cluster.readFeed(null).gaps()).isEmpty();
     }
 

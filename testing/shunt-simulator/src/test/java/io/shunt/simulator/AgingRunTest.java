@@ -7,6 +7,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AgingRunTest {
+    /** See journal/bugs/expiry-gap-starts-after-delayed-record.md. */
+    @Test
+    void expiryGapCoversARecordThatWaitedInItsSpool() {
+        assertThat(RandomFaultRun.run(400_000_040).failures()).isEmpty();
+    }
+
     @Test
     void keepsPromisesWhileNodesWriteTablesScrubAndPurge() {
         List<RandomFaultRun> runs = LongStream.range(AgingRun.FIRST_SEED, AgingRun.FIRST_SEED + 6)

@@ -135,7 +135,8 @@ final class FeedPage {
                         cursor.getPositionNanosByGroupIdOrDefault(groupId, cursor.getGroupsKnownThroughNanos()))
                 .or(() -> HistoryGaps.findEarlyPurgeGap(
                         group, pages, Instant.EPOCH.plusNanos(query.getFromNanos()), Instant.EPOCH.plusNanos(toNanos)))
-                .ifPresent(this::addGap);
+                // A record can wait in its spool for any time, so its verdict can precede the position.
+                .ifPresent(gap -> addGap(new Gap(gap.coordinator(), null, gap.to(), gap.reason())));
         // The page passes all that has expired, so that one gap covers it.
         long endNanos = Math.max(
                 toNanos, Math.min(HistoryGaps.findMaximum(pages, HistoryPage::getFromNanos), query.getToNanos()));
