@@ -7,6 +7,7 @@ import org.apache.poi.ss.usermodel.FillPatternType;
 import org.apache.poi.xssf.model.StylesTable;
 import org.apache.poi.xssf.usermodel.XSSFCellStyle;
 import org.apache.poi.xssf.usermodel.XSSFColor;
+import org.apache.poi.xssf.usermodel.extensions.XSSFCellFill;
 import org.jspecify.annotations.Nullable;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDxf;
 
@@ -21,12 +22,23 @@ record CellColors(@Nullable Integer font, @Nullable Integer fill) {
     /** Covers the lightest gray of a spreadsheet's palette, F2F2F2, on white. */
     private static final int MAX_HIDING_CHANNEL_DIFFERENCE = 16;
 
-    static CellColors fromStyle(XSSFCellStyle style) {
-        return new CellColors(
-                toRgb(style.getFont().getXSSFColor()),
-                style.getFillPattern() == FillPatternType.SOLID_FOREGROUND
-                        ? toRgb(style.getFillForegroundXSSFColor())
-                        : null);
+    /** Stands for a gradient, a pattern or a color that the workbook does not define. It hides no font. */
+    private static final int UNKNOWN_FILL = -1;
+
+    /** The indexes from this one are the system's colors. */
+    private static final int PALETTE_SIZE = 64;
+
+    static CellColors fromStyle(XSSFCellStyle style, StylesTable styles) {
+        Integer font = toRgb(style.getFont().getXSSFColor());
+        int fillIndex = (int) style.getCoreXf().getFillId();
+        XSSFCellFill fill = fillIndex < styles.getFills().size() ? styles.getFillAt(fillIndex) : new XSSFCellFill();
+        if (!fill.getCTFill().isSetGradientFill() && style.getFillPattern() == FillPatternType.NO_FILL) {
+            return new CellColors(font, null);
+        }
+        Integer solid = style.getFillPattern() == FillPatternType.SOLID_FOREGROUND
+                ? toRgb(style.getFillForegroundXSSFColor())
+                : null;
+        return new CellColors(font, requireNonNullElse(solid, UNKNOWN_FILL));
     }
 
     /** The solid fill of a conditional format is its background color. */
@@ -41,11 +53,15 @@ record CellColors(@Nullable Integer font, @Nullable Integer fill) {
             styles.getTheme().inheritFromThemeAsRequired(font);
             styles.getTheme().inheritFromThemeAsRequired(fill);
         }
-        return new CellColors(toRgb(font), toRgb(fill));
+        boolean hasUnknownFill = format.isSetFill() && format.getFill().isSetGradientFill();
+        return hasUnknownFill ? new CellColors(toRgb(font), UNKNOWN_FILL) : new CellColors(toRgb(font), toRgb(fill));
     }
 
     private static @Nullable Integer toRgb(@Nullable XSSFColor color) {
-        byte[] channels = color == null ? null : color.getRGBWithTint();
+        if (color == null || (color.isIndexed() && color.getIndex() >= PALETTE_SIZE)) {
+            return null;
+        }
+        byte[] channels = color.isIndexed() ? color.getRGB() : color.getRGBWithTint();
         return channels == null ? null : (channels[0] & 0xFF) << 16 | (channels[1] & 0xFF) << 8 | (channels[2] & 0xFF);
     }
 
@@ -57,8 +73,9 @@ record CellColors(@Nullable Integer font, @Nullable Integer fill) {
     boolean hidesValue() {
         int fontRgb = requireNonNullElse(font, BLACK);
         int fillRgb = requireNonNullElse(fill, WHITE);
-        return IntStream.of(0, 8, 16)
-                .allMatch(shift -> Math.abs((fontRgb >> shift & 0xFF) - (fillRgb >> shift & 0xFF))
-                        <= MAX_HIDING_CHANNEL_DIFFERENCE);
+        return fillRgb != UNKNOWN_FILL
+                && IntStream.of(0, 8, 16)
+                        .allMatch(shift -> Math.abs((fontRgb >> shift & 0xFF) - (fillRgb >> shift & 0xFF))
+                                <= MAX_HIDING_CHANNEL_DIFFERENCE);
     }
 }

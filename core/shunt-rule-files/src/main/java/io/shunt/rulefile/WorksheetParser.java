@@ -256,7 +256,7 @@ final class WorksheetParser {
 
     private CellColors readColors(int styleIndex) {
         XSSFCellStyle style = styles == null ? null : styles.getStyleAt(styleIndex);
-        return style == null ? CellColors.INHERITED : CellColors.fromStyle(style);
+        return styles == null || style == null ? CellColors.INHERITED : CellColors.fromStyle(style, styles);
     }
 
     private ExcelNumberFormat readNumberFormat(int styleIndex) {

@@ -215,6 +215,22 @@ class RuleWorkbookTest {
     }
 
     @Test
+    void readsTheColorsOfThePaletteAndAcceptsAnyFontOnAGradient() throws IOException {
+        byte[] workbook = createWorkbook("keyword", sheet -> {
+            sheet.value(1, 3, "old");
+            sheet.style(1, 3).fontColor("FFFFFF").fillColor("C00000").set();
+        });
+        byte[] onBlue = replaceXml(workbook, "rgb=\"(FF)?C00000\"", "indexed=\"12\"");
+        byte[] onWhite = replaceXml(workbook, "rgb=\"(FF)?C00000\"", "indexed=\"9\"");
+        byte[] onGradient =
+                replaceXml(workbook, "<patternFill[^>]*><fgColor[^>]*C00000.*?</patternFill>", "<gradientFill/>");
+
+        assertThat(readValues(onBlue, "keyword")).containsExactly("old", "");
+        assertThat(readValues(onGradient, "keyword")).containsExactly("old", "");
+        assertThatThrownBy(() -> readValues(onWhite, "keyword")).hasMessageContaining("font color");
+    }
+
+    @Test
     void rejectsNumberThatAConditionalFontColorHides() throws IOException {
         byte[] workbook = replaceXml(
                 createWithNumber("max_value_cents", 0, "0"),
