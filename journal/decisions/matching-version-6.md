@@ -60,14 +60,14 @@ These closed rows of the known issues. The lists are the same, in newer editions
 
 The initials after a comma first had their own guesses in any field. A contrived field then took 611 million steps, against the test's limit of 120. A field of over 256 characters now gets only their readings.
 
-The table counts country names that Java's decoder damaged, and that still match their own rule. At most one did before. A wrong country matched in up to 7 cases for Chinese, Japanese and Korean.
+The table counts country names that Java's decoder damaged, and that still match their own rule. At most one did before. Such fields already matched OFAC's names often, through their lost letters: 155 of the 196 Chinese ones in Big5. The new patterns add at most 8 to any such count.
 
 | Names in | Windows-31J | GBK | Windows-949 | Big5 |
 | --- | --- | --- | --- | --- |
 | Chinese | 115 of 123 | 122 of 122 | 173 of 179 | 11 of 196 |
 | Japanese | 79 of 81 | 134 of 134 | 215 of 240 | 0 of 241 |
 | Korean | 52 of 214 | 148 of 148 | 179 of 207 | 1 of 214 |
-| Russian | 197 of 197 | 2 of 2 | 194 of 238 | 82 of 238 |
+| Russian | 197 of 197 | 2 of 2 | 172 of 238 | 1 of 238 |
 
 Two lost bytes leave 1,024 to 4,096 choices for a character, so a name of such characters would match any other of its length.
 

@@ -39,7 +39,7 @@ final class Decodings {
     private static final int STEPS_PER_POSITION = 16;
 
     // Foreign text would match every name if each of its letters could be any letter. These limit the runs that can.
-    private static final int MAX_WIDE_RUN_LENGTH = 3;
+    static final int MAX_WIDE_RUN_LENGTH = 3;
     private static final int MAX_LOST_COUNT_FOR_INITIALS = 2;
     private static final int MAX_LOST_COUNT_FOR_WORDS = 8;
 

@@ -69,25 +69,38 @@ final class LostBytes {
             if (unit.group("whole") != null) {
                 positions.add(List.of(decodeBytes(unit.group())));
             } else {
-                addGap(unit, markCount, positions);
+                addGap(bytes, unit, markCount, positions);
             }
             steps.addSteps(STEPS_PER_CHOICE * positions.getLast().size());
         }
         return new Alternatives(positions);
     }
 
-    private static void addGap(Matcher gap, int markCount, List<List<String>> positions) {
+    private static void addGap(String bytes, Matcher gap, int markCount, List<List<String>> positions) {
         String head = gap.group("head");
         String tail = gap.group("tail");
         if (head != null) {
             positions.add(listLetters(head, 0x80, 0xBF, isInsideCodePoint(head, tail) ? tail : ""));
         }
         if (head == null && tail.isEmpty()) {
-            positions.addAll(Collections.nCopies(
-                    Math.ceilDiv(gap.group("marks").length(), markCount), Alternatives.ALL_LETTERS));
+            // Foreign text would match every word of its length if each of its letters could be any Latin one.
+            int letterCount = Math.ceilDiv(gap.group("marks").length(), markCount);
+            boolean isInLatinWord = letterCount <= Decodings.MAX_WIDE_RUN_LENGTH
+                    && (isAsciiLetter(bytes, gap.start() - 1) || isAsciiLetter(bytes, gap.end()));
+            positions.addAll(
+                    isInLatinWord
+                            ? Collections.nCopies(letterCount, Alternatives.ALL_LETTERS)
+                            : List.of(UNKNOWN_LETTER));
         } else if (!tail.isEmpty() && !isInsideCodePoint(head, tail)) {
             positions.add(listLetters("", 0xC2, 0xF4, tail));
         }
+    }
+
+    private static boolean isAsciiLetter(String bytes, int index) {
+        return index >= 0
+                && index < bytes.length()
+                && bytes.charAt(index) < 0x80
+                && Character.isLetter(bytes.charAt(index));
     }
 
     /** Returns whether the gap is the second byte of three. */

@@ -347,6 +347,20 @@ class MatchingVersion6Test {
     }
 
     @Test
+    void takesNoWhollyLostForeignWordForALatinOne() {
+        List<Rule> rules = Stream.of("ivory", "knife", "pistol")
+                .map(word -> createRule(word, "keyword", word))
+                .toList();
+        List<Scan> scans = Stream.of("이영희", "ООО Ромашка", "ベルマ商事")
+                .flatMap(text -> Stream.of("Big5", "EUC-JP")
+                        .map(charset -> new String(text.getBytes(UTF_8), Charset.forName(charset))))
+                .map(text -> createScanWith("keyword", text))
+                .toList();
+
+        assertThat(findMatches(rules, MatchingVersion.V6, scans)).containsOnly(List.of());
+    }
+
+    @Test
     void matchesANameThatIsJoinedToAnotherLegalForm() {
         List<Rule> rules = List.of(createRule("rule", "tokens", "OOO Velmatek"));
         List<List<String>> matches =

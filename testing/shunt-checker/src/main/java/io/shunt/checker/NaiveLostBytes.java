@@ -63,7 +63,13 @@ final class NaiveLostBytes {
             if (length >= 3 && head.length == 1 && tail.length == 1) {
                 positions.add(listLetters(head, tail));
             } else if (head.length + tail.length == 0) {
-                positions.addAll(Collections.nCopies((markCount + width - 1) / width, wideLetters));
+                int count = (markCount + width - 1) / width;
+                boolean isWide = count <= 3
+                        && IntStream.of(start - 1, end)
+                                .filter(index -> index >= 0 && index < units.length)
+                                .anyMatch(index ->
+                                        Character.toString(units[index]).matches("[A-Za-z]"));
+                positions.addAll(isWide ? Collections.nCopies(count, wideLetters) : List.of(List.of("\uFFFD")));
             } else {
                 positions.addAll(head.length > 0 ? List.of(listLetters(head, new int[0])) : List.of());
                 positions.addAll(tail.length > 0 ? List.of(listLetters(new int[0], tail)) : List.of());
