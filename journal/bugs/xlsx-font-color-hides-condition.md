@@ -7,7 +7,8 @@
 **Fix.** A condition is refused if each channel of its font color is within 16 of its fill. Colors come from the cell's style, from `[White]` in its number format, and from conditional formats.
 `between` and `notBetween` with two constants are evaluated. The colors of runs inside a cell, of table styles and of conditional formats in the sheet's extension list are not read.
 
-The first fix took a palette color or a gradient for no color, which workbooks from openpyxl showed.
+The first fix took a palette color or a gradient for no color, which workbooks from openpyxl showed. An independent tester (a model) also found that it failed without the optional named styles,
+and refused a white font whose fill came from a second conditional rule. Rules with one range and condition now count together.
 
 **Tests.** `RuleWorkbookTest.rejectsConditionThatItsFontColorHides`, `rejectsNumberThatAConditionalFontColorHides` and five cases of `rejectsNumberThatAConditionalFormatMayHide`.
 

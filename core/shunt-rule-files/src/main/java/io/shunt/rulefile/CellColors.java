@@ -3,13 +3,13 @@ package io.shunt.rulefile;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.stream.IntStream;
-import org.apache.poi.ss.usermodel.FillPatternType;
 import org.apache.poi.xssf.model.StylesTable;
 import org.apache.poi.xssf.usermodel.XSSFCellStyle;
 import org.apache.poi.xssf.usermodel.XSSFColor;
 import org.apache.poi.xssf.usermodel.extensions.XSSFCellFill;
 import org.jspecify.annotations.Nullable;
 import org.openxmlformats.schemas.spreadsheetml.x2006.main.CTDxf;
+import org.openxmlformats.schemas.spreadsheetml.x2006.main.STPatternType;
 
 /** The RGB colors that a style sets. One that is null is inherited, and by default the font is black and the fill white. */
 record CellColors(@Nullable Integer font, @Nullable Integer fill) {
@@ -28,16 +28,19 @@ record CellColors(@Nullable Integer font, @Nullable Integer fill) {
     /** The indexes from this one are the system's colors. */
     private static final int PALETTE_SIZE = 64;
 
+    /** POI's own getters fail on a workbook without the optional lists of named styles, fonts or fills. */
     static CellColors fromStyle(XSSFCellStyle style, StylesTable styles) {
-        Integer font = toRgb(style.getFont().getXSSFColor());
+        int fontIndex = (int) style.getCoreXf().getFontId();
         int fillIndex = (int) style.getCoreXf().getFillId();
+        Integer font = fontIndex < styles.getFonts().size()
+                ? toRgb(styles.getFontAt(fontIndex).getXSSFColor(), styles)
+                : null;
         XSSFCellFill fill = fillIndex < styles.getFills().size() ? styles.getFillAt(fillIndex) : new XSSFCellFill();
-        if (!fill.getCTFill().isSetGradientFill() && style.getFillPattern() == FillPatternType.NO_FILL) {
+        STPatternType.Enum pattern = requireNonNullElse(fill.getPatternType(), STPatternType.NONE);
+        if (!fill.getCTFill().isSetGradientFill() && pattern.equals(STPatternType.NONE)) {
             return new CellColors(font, null);
         }
-        Integer solid = style.getFillPattern() == FillPatternType.SOLID_FOREGROUND
-                ? toRgb(style.getFillForegroundXSSFColor())
-                : null;
+        Integer solid = pattern.equals(STPatternType.SOLID) ? toRgb(fill.getFillForegroundColor(), styles) : null;
         return new CellColors(font, requireNonNullElse(solid, UNKNOWN_FILL));
     }
 
@@ -49,17 +52,17 @@ record CellColors(@Nullable Integer font, @Nullable Integer fill) {
         XSSFColor fill = format.isSetFill() && format.getFill().isSetPatternFill()
                 ? XSSFColor.from(format.getFill().getPatternFill().getBgColor(), styles.getIndexedColors())
                 : null;
-        if (styles.getTheme() != null) {
-            styles.getTheme().inheritFromThemeAsRequired(font);
-            styles.getTheme().inheritFromThemeAsRequired(fill);
-        }
-        boolean hasUnknownFill = format.isSetFill() && format.getFill().isSetGradientFill();
-        return hasUnknownFill ? new CellColors(toRgb(font), UNKNOWN_FILL) : new CellColors(toRgb(font), toRgb(fill));
+        return format.isSetFill() && format.getFill().isSetGradientFill()
+                ? new CellColors(toRgb(font, styles), UNKNOWN_FILL)
+                : new CellColors(toRgb(font, styles), toRgb(fill, styles));
     }
 
-    private static @Nullable Integer toRgb(@Nullable XSSFColor color) {
+    private static @Nullable Integer toRgb(@Nullable XSSFColor color, StylesTable styles) {
         if (color == null || (color.isIndexed() && color.getIndex() >= PALETTE_SIZE)) {
             return null;
+        }
+        if (styles.getTheme() != null) {
+            styles.getTheme().inheritFromThemeAsRequired(color);
         }
         byte[] channels = color.isIndexed() ? color.getRGB() : color.getRGBWithTint();
         return channels == null ? null : (channels[0] & 0xFF) << 16 | (channels[1] & 0xFF) << 8 | (channels[2] & 0xFF);

@@ -1,5 +1,8 @@
 package io.shunt.rulefile;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoublePredicate;
@@ -12,9 +15,11 @@ import org.apache.poi.ss.util.CellRangeAddress;
 /**
  * A rule of conditional formatting that sets a number format or a color.
  *
+ * @param operands the rule's operator and formulas
  * @param condition holds for any value, unless the rule compares its cell with constants
  */
-record ConditionalFormat(List<CellRangeAddress> ranges, Appearance appearance, DoublePredicate condition) {
+record ConditionalFormat(
+        List<CellRangeAddress> ranges, Appearance appearance, List<String> operands, DoublePredicate condition) {
     record Appearance(String format, CellColors colors) {
         static final Appearance UNCHANGED = new Appearance("General", CellColors.INHERITED);
     }
@@ -44,6 +49,7 @@ record ConditionalFormat(List<CellRangeAddress> ranges, Appearance appearance, D
         return new ConditionalFormat(
                 ranges,
                 appearance,
+                Stream.concat(Stream.of(operatorName), formulas.stream()).toList(),
                 operatorName.matches("between|notBetween")
                         ? parseRange(operatorName.equals("between"), formulas)
                         : parseComparison(ranges, operatorName, formulas.isEmpty() ? "" : formulas.getFirst()));
@@ -74,6 +80,25 @@ record ConditionalFormat(List<CellRangeAddress> ranges, Appearance appearance, D
                 && (expression.group("cell").equals(cell)
                         || (hasOneColumn && expression.group("cell").equals("$" + cell)));
         return comparesOwnCell ? Comparison.fromMatch(expression)::matches : _ -> true;
+    }
+
+    /** Returns {@code formats}, each with the colors of all that apply with it. One may set the font, and another the fill. */
+    static List<ConditionalFormat> combineColors(List<ConditionalFormat> formats) {
+        Map<List<Object>, CellColors> colorsByTrigger = new HashMap<>();
+        formats.forEach(format -> colorsByTrigger.merge(
+                format.getTrigger(), format.appearance.colors(), (first, later) -> later.applyOverrides(first)));
+        return formats.stream()
+                .map(format -> new ConditionalFormat(
+                        format.ranges,
+                        new Appearance(
+                                format.appearance.format(), requireNonNull(colorsByTrigger.get(format.getTrigger()))),
+                        format.operands,
+                        format.condition))
+                .toList();
+    }
+
+    private List<Object> getTrigger() {
+        return List.of(ranges, operands);
     }
 
     boolean containsCell(int rowIndex, int columnIndex) {

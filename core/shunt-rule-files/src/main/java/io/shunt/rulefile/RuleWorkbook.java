@@ -81,7 +81,8 @@ final class RuleWorkbook {
         sheet.mergedRanges().stream()
                 .filter(range -> range.getFirstRow() > headerIndex)
                 .forEach(range -> fillMergedRange(sheet, range));
-        sheet.rows().forEach((rowIndex, cells) -> addRow(rowIndex, cells, sheet.conditionalFormats()));
+        List<ConditionalFormat> formats = ConditionalFormat.combineColors(sheet.conditionalFormats());
+        sheet.rows().forEach((rowIndex, cells) -> addRow(rowIndex, cells, formats));
         return new RuleFile(
                 table.getRules(),
                 table.getBaseVersion(),

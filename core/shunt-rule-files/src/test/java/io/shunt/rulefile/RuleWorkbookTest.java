@@ -244,6 +244,18 @@ class RuleWorkbookTest {
         assertThatThrownBy(() -> readValues(hidden, "max_value_cents"))
                 .hasMessageContainingAll("cell D2", "conditional format");
         assertThat(readValues(highlighted, "max_value_cents")).containsExactly("0", "");
+        byte[] highlightedByTwoRules = replaceXml(
+                replaceXml(hidden, "</dxfs>", "<dxf>" + fill + "</dxf></dxfs>"),
+                "</cfRule>",
+                "$0<cfRule type=\"cellIs\" dxfId=\"1\" operator=\"equal\"><formula>0</formula></cfRule>");
+        assertThat(readValues(highlightedByTwoRules, "max_value_cents")).containsExactly("0", "");
+    }
+
+    @Test
+    void readsAWorkbookWithoutNamedStylesFontsAndFills() throws IOException {
+        byte[] workbook = replaceXml(createWithNumber("min_weight_g", 2500, "0"), "(?s)<fonts.*</cellStyleXfs>", "");
+
+        assertThat(readValues(workbook, "min_weight_g")).containsExactly("2500", "");
     }
 
     @Test
