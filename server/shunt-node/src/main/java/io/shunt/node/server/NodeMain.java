@@ -54,10 +54,12 @@ public final class NodeMain {
                 delayShutdownForDrain(stopRequested);
                 reportReadiness(server, warmUp, options, stopRequested);
                 var heapLimiter = new HeapLimiter();
+                var directLimiter = new DirectMemoryLimiter();
                 while (!stopRequested.await(HeapLimiter.drawCheckIntervalMillis(), MILLISECONDS)) {
                     // A full collection would free none of these rows, and stall screens while it visits them.
-                    if (heapLimiter.isOversized() && !server.holdsManyRows()) {
+                    if (!server.holdsManyRows() && (directLimiter.checkMemory() || heapLimiter.isOversized())) {
                         System.gc();
+                        directLimiter.recordCollection();
                     }
                 }
                 server.drain();
