@@ -122,7 +122,7 @@ public final class ShuntCommand {
                             .lines()
                             .map(TextTable::escapeText)
                             .forEach(failed.getErr()::println);
-                    return 1;
+                    return failure instanceof UsageException ? CommandLine.ExitCode.USAGE : 1;
                 });
     }
 

@@ -15,7 +15,7 @@ public final class TimeOptions {
     public static Instant parseFutureTime(String option, String text, Instant now) {
         Instant time = DURATION.matcher(text).matches() ? now.plus(parseDuration(text)) : Rfc3339.parseTime(text);
         if (time == null) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     option + "=\"" + text + "\", expected a time such as 2027-01-08T00:00:00Z or a delay such as 30d");
         }
         return time;
@@ -24,7 +24,7 @@ public final class TimeOptions {
     public static Instant parseTime(String option, String text, Instant now) {
         Instant time = DURATION.matcher(text).matches() ? now.minus(parseDuration(text)) : Rfc3339.parseTime(text);
         if (time == null) {
-            throw new IllegalArgumentException(option + "=\"" + text
+            throw new UsageException(option + "=\"" + text
                     + "\", expected a time such as 2027-01-07T10:15:30Z or an age such as 5m or 7d");
         }
         return time;

@@ -173,7 +173,7 @@ final class CoordinatorPool implements Coordinators {
                 ? refusals.getFirst()
                 : Failures.create(
                         ErrorCode.CATALOG_UNAVAILABLE,
-                        "cannot connect to any of coordinators=" + linkByPeerId.keySet() + "; "
+                        "cause=connection: cannot connect to any of coordinators=" + linkByPeerId.keySet() + "; "
                                 + (refusals.isEmpty()
                                         ? "check the addresses, and whether the cluster uses TLS"
                                         : refusals.getFirst().getMessage()));

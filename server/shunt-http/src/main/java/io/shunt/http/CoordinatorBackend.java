@@ -107,7 +107,8 @@ public final class CoordinatorBackend implements Backend, Component {
         if (caller == null) {
             throw new ShuntException(
                     ErrorCode.CATALOG_UNAVAILABLE,
-                    "the token is valid, but this coordinator has not adopted the catalog's topology; see its log");
+                    "the token has just been created or revoked, or this coordinator has not adopted the catalog's topology;"
+                            + " repeat the request, and see its log if this persists");
         }
         return caller.client();
     }

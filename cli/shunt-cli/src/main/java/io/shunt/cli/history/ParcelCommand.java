@@ -59,9 +59,15 @@ public final class ParcelCommand implements Callable<Integer> {
 
     /** Warns of {@code gap} on standard error. */
     public static void printGap(CommandSpec spec, DecisionHistory.Gap gap) {
-        String description = "%s was not searched%s%s: %s"
+        printGap(spec, gap, "was not searched");
+    }
+
+    /** Like {@link #printGap(CommandSpec, DecisionHistory.Gap)}, with {@code problem} after the gap's source. */
+    public static void printGap(CommandSpec spec, DecisionHistory.Gap gap, String problem) {
+        String description = "%s %s%s%s: %s"
                 .formatted(
                         gap.coordinator(),
+                        problem,
                         gap.from() == null ? "" : " from " + gap.from(),
                         gap.to() == null ? "" : " up to " + gap.to(),
                         gap.reason());

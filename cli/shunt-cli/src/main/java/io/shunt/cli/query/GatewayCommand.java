@@ -1,6 +1,7 @@
 package io.shunt.cli.query;
 
 import io.shunt.cli.ConnectionOptions;
+import io.shunt.cli.UsageException;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
 import io.shunt.http.GatewayBackend;
@@ -56,7 +57,10 @@ public final class GatewayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (spoolMib < 1) {
-            throw new IllegalArgumentException("--spool-mib=" + spoolMib + ", expected at least 1");
+            throw new UsageException("--spool-mib=" + spoolMib + ", expected at least 1");
+        }
+        if (port < 0 || port > 65_535) {
+            throw new UsageException("--port=" + port + ", expected 0 to 65535");
         }
         ConnectionOptions.Target target = connection.resolveTarget();
         ShuntClient client =

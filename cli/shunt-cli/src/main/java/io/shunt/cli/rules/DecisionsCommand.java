@@ -78,7 +78,8 @@ public final class DecisionsCommand implements Callable<Integer> {
         history.logs()
                 .forEach(log ->
                         errors.println(TextTable.escapeText("Searched " + log.coordinator() + " from " + log.from())));
-        history.gaps().forEach(gap -> ParcelCommand.printGap(spec, gap));
+        String problem = logDirectories.isEmpty() ? "was not searched" : "was searched, but may lack records";
+        history.gaps().forEach(gap -> ParcelCommand.printGap(spec, gap, problem));
         errors.flush();
         if (history.decisions().isEmpty()) {
             throw new IllegalArgumentException("the decision log has no record of parcel="
