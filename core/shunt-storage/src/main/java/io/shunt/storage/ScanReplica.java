@@ -93,6 +93,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
      *
      * @param baseReadExecutor separate from {@code baseWriteExecutor}, so that a slow sync delays no read
      * @param scrubExecutor separate too, because it reads whole tables
+     * @param historyExecutor reads the decision records. A read fails if its segment is deleted meanwhile, and another replica is asked
      */
     public ScanReplica(
             NodeContext context,
@@ -101,7 +102,8 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
             FileThresholds thresholds,
             BackgroundExecutor baseWriteExecutor,
             BackgroundExecutor baseReadExecutor,
-            BackgroundExecutor scrubExecutor) {
+            BackgroundExecutor scrubExecutor,
+            BackgroundExecutor historyExecutor) {
         this.diskMonitor =
                 new DiskMonitor(context.loop(), baseDisk, baseWriteExecutor, baseReadExecutor, scrubExecutor);
         BackgroundExecutor writeExecutor = diskMonitor.writeExecutor;
@@ -170,7 +172,7 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this.reader = new PageReader(store, disk, readExecutor, metrics);
         this.readHandler = new ReadHandler(store, this::findReadableReplica);
         this.historyHandler = new HistoryHandler(
-                context, store, new HistoryReader(store, disk, readExecutor), this::findReadableReplica);
+                context, store, new HistoryReader(store, disk, historyExecutor), this::findReadableReplica);
         this.scrubber = new Scrubber(context, store, disk, diskMonitor.scrubExecutor);
         this.rollbackDetector = new RollbackDetector(context, store, replicaByGroupId.values());
         this.stationCheck = new StationCheck(context.nodeId(), store, replicaByGroupId.values());

@@ -83,14 +83,16 @@ final class TestCluster {
         Intake(SimulatedNode node, MemoryDisk disk) {
             this.node = node;
             this.disk = disk;
+            var readExecutor = new ObservedReadExecutor();
             this.replica = new ScanReplica(
                     node.getContext(),
                     this::pinTopology,
                     new ObservedDisk(),
                     FileThresholds.DEFAULT,
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
-                    new ObservedReadExecutor(),
-                    new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos));
+                    readExecutor,
+                    new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos),
+                    readExecutor);
         }
 
         /** The pin at the start takes no time if the node reaches the catalog. */

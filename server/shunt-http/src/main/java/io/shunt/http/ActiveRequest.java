@@ -286,7 +286,7 @@ final class ActiveRequest {
         ReplyWriter writer = new ReplyWriter(
                 channel,
                 query == null ? reply : reply.withQueryId(query.id()),
-                server.encodeExecutor(),
+                server.encodeExecutorSelector().apply(reply),
                 connection::closeAfterSendStall,
                 () -> {
                     replyWritten = true;

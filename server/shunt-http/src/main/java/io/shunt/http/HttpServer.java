@@ -19,6 +19,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.transport.SocketBacklog;
 import io.shunt.transport.Sockets;
+import io.shunt.transport.ThreadPriority;
 import io.shunt.transport.TlsContexts;
 import io.shunt.transport.TlsFiles;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -46,6 +48,9 @@ public final class HttpServer implements AutoCloseable {
             Executors.newFixedThreadPool(BULK_THREAD_COUNT, new DefaultThreadFactory("http-bulk", /* daemon= */ true));
     // As does this one's.
     private final ExecutorService encodeExecutor;
+    /** Encodes the replies that are no query's, such as the pages of the feed. */
+    private final ExecutorService lowPriorityExecutor;
+
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Semaphore longLinePermits = new Semaphore(RequestLineLimit.MAX_LONG_LINE_COUNT);
     private final @Nullable Supplier<SslContext> tlsContext;
@@ -63,9 +68,15 @@ public final class HttpServer implements AutoCloseable {
                 Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
                 new DefaultThreadFactory("http", /* daemon= */ true),
                 Sockets.createIoHandlerFactory());
-        this.encodeExecutor = Executors.newFixedThreadPool(
-                Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount()),
-                new DefaultThreadFactory("http-encode", /* daemon= */ true));
+        int encodeThreadCount = Math.max(MIN_IO_THREAD_COUNT, backend.getLoopCount());
+        ThreadFactory encodeThreads = new DefaultThreadFactory("http-encode", /* daemon= */ true);
+        this.encodeExecutor = Executors.newFixedThreadPool(encodeThreadCount, encodeThreads);
+        this.lowPriorityExecutor = Executors.newFixedThreadPool(
+                encodeThreadCount,
+                worker -> encodeThreads.newThread(() -> {
+                    ThreadPriority.lowerCurrentThread();
+                    worker.run();
+                }));
         this.context = new ServerContext(
                 limits,
                 new Router(backend, Router.createRoutes(backend), limits, bulkExecutor),
@@ -73,7 +84,7 @@ public final class HttpServer implements AutoCloseable {
                 backend.getOutcomeRecorder(),
                 new ByteBudget(limits.maxBufferedBytes()),
                 new ByteBudget(limits.maxBufferedBytes() / 2),
-                encodeExecutor,
+                reply -> reply.deadlineNanos() == null ? lowPriorityExecutor : encodeExecutor,
                 new LongAdder(),
                 metrics);
         metrics.registerGauge("http_connections", connectionCount::get);
@@ -145,6 +156,7 @@ public final class HttpServer implements AutoCloseable {
         ioThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
         bulkExecutor.shutdownNow();
         encodeExecutor.shutdownNow();
+        lowPriorityExecutor.shutdownNow();
     }
 
     /** Ends each connection after its next reply, so that callers move. Call it when the backend starts to report unready. */

@@ -4,6 +4,7 @@ import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.metrics.OutcomeRecorder;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /** What the connections of one server share. */
 record ServerContext(
@@ -13,7 +14,7 @@ record ServerContext(
         OutcomeRecorder outcomes,
         ByteBudget replyBudget,
         ByteBudget screenReplyBudget,
-        Executor encodeExecutor,
+        Function<Reply, Executor> encodeExecutorSelector,
         LongAdder activeRequestCount,
         Metrics metrics) {
     void countResponse(int status) {

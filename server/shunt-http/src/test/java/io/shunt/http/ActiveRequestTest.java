@@ -284,7 +284,7 @@ class ActiveRequestTest {
                 OutcomeRecorder.NONE,
                 new ByteBudget(0),
                 new ByteBudget(0),
-                Runnable::run,
+                _ -> Runnable::run,
                 new LongAdder(),
                 new Metrics());
         var channel = new EmbeddedChannel();

@@ -78,7 +78,7 @@ class SocketBacklogTest {
                 server.getBackend().getOutcomeRecorder(),
                 new ByteBudget(1 << 20),
                 new ByteBudget(1 << 20),
-                Runnable::run,
+                _ -> Runnable::run,
                 new LongAdder(),
                 server.metrics);
         Channel listener = new ServerBootstrap()

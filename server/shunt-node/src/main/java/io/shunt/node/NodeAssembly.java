@@ -32,6 +32,7 @@ import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.FaultDecorators;
 import io.shunt.node.sandbox.ProcessSandbox;
 import io.shunt.protocol.Topology;
+import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.LoopGroup;
 import io.shunt.protocol.runtime.LoopIds;
@@ -236,14 +237,17 @@ public final class NodeAssembly implements Component {
     private void assembleIntake(MemberConfig member) throws IOException {
         Disk disk = resources.openDisk();
         var pinner = add(new IntakePinner(context, getSubscription().getExchange(), this::onTopology));
+        BackgroundExecutor writeExecutor = resources.createExecutor("scan-write");
+        BackgroundExecutor readExecutor = resources.createExecutor("scan-read");
         var replica = add(new ScanReplica(
                 context,
                 pinner,
                 disk,
                 resources.getFileThresholds(),
-                resources.createExecutor("scan-write"),
-                resources.createExecutor("scan-read"),
-                resources.createExecutor("scan-scrub")));
+                writeExecutor,
+                readExecutor,
+                resources.createExecutor("scan-scrub"),
+                resources.createLowPriorityExecutor("history-read").orElse(readExecutor)));
         replica.setCpuCores(getCores(member));
         add(new GroupRegistration(context, replica::isGroupReady, replica::listCopies));
         add(new ProbeResponder(context.nodeId(), () -> getUnreadyReason() == null, replica::describeHealth));

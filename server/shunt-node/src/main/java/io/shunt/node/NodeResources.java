@@ -15,6 +15,7 @@ import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.FileThresholds;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a server or the simulator supplies to a {@link NodeAssembly}, which asks only for what its role needs. */
@@ -33,6 +34,11 @@ public interface NodeResources {
     /** Returns a new executor whose work leaves most of the node's {@code cores} to queries. */
     default BackgroundExecutor createPacedExecutor(String name, double cores) {
         return createExecutor(name);
+    }
+
+    /** Returns a new executor whose thread yields the CPU to all others, unless there are no threads. */
+    default Optional<BackgroundExecutor> createLowPriorityExecutor(String name) {
+        return Optional.empty();
     }
 
     /** Returns an intake node's scan store, or a catalog replica's record of how far those have come. */

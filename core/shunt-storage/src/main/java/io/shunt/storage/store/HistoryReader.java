@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the parcel lookups, and the reads of the feed, rule statistics and recall results. It has one step on the executor at a time, so the pages of sweeps wait
+ * Runs the parcel lookups, and the reads of the feed, rule statistics and recall results. It has one step on the executor at a time, so any other work there waits
  * for at most that one. The kinds of reads take turns, and each has a bounded queue, in which a read holds no memory.
  */
 public final class HistoryReader {

@@ -28,6 +28,7 @@ import io.shunt.raft.RatisLog;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.FileDisk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.transport.ThreadPriority;
 import io.shunt.worker.ThreadProcessor;
 import io.shunt.worker.TimeSlice;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +75,13 @@ final class ServerResources extends ThreadResources {
             executor.submit(Executors.callable(TimeSlice.SHORT::applyToCurrentThread), _ -> {}, _ -> {});
         }
         return executor;
+    }
+
+    @Override
+    public Optional<BackgroundExecutor> createLowPriorityExecutor(String name) {
+        BackgroundExecutor executor = createExecutor(name);
+        executor.submit(Executors.callable(ThreadPriority::lowerCurrentThread), _ -> {}, _ -> {});
+        return Optional.of(executor);
     }
 
     /** With one core or less, a thread for joins would add hand-offs and no parallelism. */
