@@ -1,15 +1,12 @@
 package io.shunt.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,14 +21,9 @@ final class ActionThreads implements ActionExecutor {
     private static final int MAX_BLOCKED_THREAD_COUNT = 1_000;
 
     /** Samples are counted, not timed, because a pause of the process is no sign that an action blocks. */
-    private static final int BLOCKED_SAMPLE_COUNT = 4;
+    private static final int BLOCKED_SAMPLE_COUNT = 5;
 
     private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-
-    /** After a replacement, further actions probably block too, and each gets two samples at this interval. */
-    private static final long FAST_SAMPLE_INTERVAL_NANOS = MICROSECONDS.toNanos(20);
-
-    private static final long FAST_SAMPLING_NANOS = SECONDS.toNanos(1);
 
     /** An action that computes for longer blocks the others as one that waits does. */
     private static final long MAX_ACTION_CPU_NANOS = MILLISECONDS.toNanos(100);
@@ -52,7 +44,6 @@ final class ActionThreads implements ActionExecutor {
     private @Nullable Action sampledAction;
     private long sampledActionCpuNanos;
     private int blockedSampleCount;
-    private long fastSamplingEndNanos;
 
     /** {@code monitorLoop} must not run actions, and must stay open until {@link #close} has returned. */
     ActionThreads(EventLoop monitorLoop) {
@@ -114,21 +105,8 @@ final class ActionThreads implements ActionExecutor {
         action.task().run();
     }
 
-    private boolean isSamplingFast() {
-        return monitorLoop.nanoTime() < fastSamplingEndNanos;
-    }
-
     private void scheduleSample() {
-        if (isSamplingFast() && queuedCount > 0) {
-            // The loop rounds its timers up to a millisecond.
-            monitorLoop.execute(() -> {
-                LockSupport.parkNanos(FAST_SAMPLE_INTERVAL_NANOS);
-                sampleRunner();
-            });
-        } else {
-            monitorLoop.schedule(
-                    isSamplingFast() ? FAST_SAMPLE_INTERVAL_NANOS : SAMPLE_INTERVAL_NANOS, this::sampleRunner);
-        }
+        monitorLoop.schedule(SAMPLE_INTERVAL_NANOS, this::sampleRunner);
     }
 
     private void sampleRunner() {
@@ -143,15 +121,13 @@ final class ActionThreads implements ActionExecutor {
             isMonitoring = !queue.isEmpty() || runner.currentAction != null;
             if (isMonitoring) {
                 scheduleSample();
-            } else {
-                blockedSampleCount = 0;
             }
         } finally {
             lock.unlock();
         }
     }
 
-    /** Returns whether the runner blocks. Many short waits in a row count like one long wait. */
+    /** Returns whether {@code action} blocks. Short waits of several actions do not add up, because those may rely on not overlapping. */
     @SuppressWarnings("ReferenceEquality") // The same task can be submitted twice.
     private boolean recordSample(Action action) {
         ThreadProbe probe = runner.probe;
@@ -162,10 +138,10 @@ final class ActionThreads implements ActionExecutor {
         if (action != sampledAction) {
             sampledAction = action;
             sampledActionCpuNanos = cpuNanos;
+            blockedSampleCount = 0;
         }
         blockedSampleCount = probe.isWaiting() ? blockedSampleCount + 1 : 0;
-        return blockedSampleCount >= (isSamplingFast() ? 2 : BLOCKED_SAMPLE_COUNT)
-                || cpuNanos - sampledActionCpuNanos > MAX_ACTION_CPU_NANOS;
+        return blockedSampleCount >= BLOCKED_SAMPLE_COUNT || cpuNanos - sampledActionCpuNanos > MAX_ACTION_CPU_NANOS;
     }
 
     private void replaceRunner() {
@@ -179,8 +155,6 @@ final class ActionThreads implements ActionExecutor {
         replacement.start();
         runner = replacement;
         blockedThreadCount++;
-        blockedSampleCount = 0;
-        fastSamplingEndNanos = monitorLoop.nanoTime() + FAST_SAMPLING_NANOS;
     }
 
     private final class Runner extends Thread {

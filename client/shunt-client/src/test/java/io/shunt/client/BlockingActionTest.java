@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.ScreenRequest;
 import io.shunt.protocol.metrics.Metrics;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.transport.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,42 @@ class BlockingActionTest {
         cluster.runFor(20);
 
         assertThat(overlaps).noneMatch(CompletableFuture::join);
+    }
+
+    /** The machine may stretch a wait beyond 20 ms, after which an overlap is allowed. */
+    @Test
+    void neverOverlapsActionsThatWaitBrieflyEvenAfterOneHasBlocked() {
+        var _ = submitLongScreen().thenRun(release::join);
+        AtomicInteger startedCount = new AtomicInteger();
+        var overlaps = IntStream.range(0, 200)
+                .mapToObj(_ -> submitLongScreen().thenApply(_ -> {
+                    long startNanos = System.nanoTime();
+                    int index = startedCount.incrementAndGet();
+                    LockSupport.parkNanos(1_000_000);
+                    return startedCount.get() > index && System.nanoTime() - startNanos < 20_000_000;
+                }))
+                .toList();
+        cluster.runFor(20);
+
+        assertThat(overlaps).noneMatch(CompletableFuture::join);
+    }
+
+    /** Known issue: each such action holds the later ones for 20 ms, because a shorter wait must not cause an overlap. */
+    @Test
+    void startsManyBlockingActionsWithoutAWaitForEach() {
+        long startNanos = System.nanoTime();
+        IntStream.range(0, 20).forEach(_ -> {
+            var _ = submitLongScreen().thenRun(release::join);
+        });
+        var last = submitLongScreen();
+        cluster.runFor(20);
+        last.join();
+
+        KnownIssue.expectFailure(
+                "delay of the last outcome",
+                () -> assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                        .as("delay of the last outcome")
+                        .isLessThan(Duration.ofMillis(300)));
     }
 
     private void checkLaterOutcomes(Runnable blockingAction) {

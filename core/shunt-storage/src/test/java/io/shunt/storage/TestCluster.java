@@ -83,16 +83,14 @@ final class TestCluster {
         Intake(SimulatedNode node, MemoryDisk disk) {
             this.node = node;
             this.disk = disk;
-            var readExecutor = new ObservedReadExecutor();
             this.replica = new ScanReplica(
                     node.getContext(),
                     this::pinTopology,
                     new ObservedDisk(),
                     FileThresholds.DEFAULT,
                     new SimulatedBackgroundExecutor(node.getLoop(), () -> syncNanos),
-                    readExecutor,
-                    new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos),
-                    readExecutor);
+                    new ObservedReadExecutor(),
+                    new SimulatedBackgroundExecutor(node.getLoop(), () -> scrubNanos));
         }
 
         /** The pin at the start takes no time if the node reaches the catalog. */
