@@ -42,3 +42,33 @@ The tester's case of one consumer and 24 groups had 8 to 11% of its screens miss
 
 In the second run, no collection of the coordinator took over 9 ms. In the second and third, every miss was in the consumer's first second. The guess that a burst of replies caused them was wrong, as the third row shows.
 The last row points to code that is not yet compiled, in 27 processes on 4 cores. A node's warm-up reads no feed, and adding that is the next thing to try.
+
+## 100 groups
+
+Real processes on five cores of a shared machine, with a load average of 20 to 140 and others' builds on the same cores: five intake nodes, two coordinators, a worker and a catalog replica, beside the load and the consumers.
+The cluster file named 99 stations whose nodes were absent, so the five nodes held 100 busy groups of four replicas, 30 to 103 on each. A real node has four. One further group had lost two of its four members.
+Each busy group got 400 records a second, as 1,000 screens a second of 40 scans with deadlines of 150 ms. **That is the standard rate of scans, but not of screens or sweeps,** which five cores cannot carry. Each row is one run, and none is simulated.
+
+| Build | Consumers over HTTP | Records a second | Screens missed meanwhile |
+| --- | --- | --- | --- |
+| First | None | | 13 of 40,000 |
+| First | 48 | 180,000 in tables, falling to 38,000 in segments | 29% in the first 10 s, and then 0.8%. The consumers shared the JVM of the load |
+| With a bounded search of extents | 48, on restarted nodes | 210,000 in tables, falling to 25,000 to 35,000 | 9% over 165 s |
+| The same, after `renice` of the threads that read and encode, and of the consumers | 48 | Unchanged | 13 of 170,000 |
+| With those threads at a low priority | 48, on restarted nodes | 65,000 | 23% in the first 5 s, and then 2% |
+| The same | 4 | 195,000. **They caught up from 22 million records, or over nine minutes, in 143 s** | 15 of 170,000 |
+| The same | 4 | 165,000, and from 17 million in 145 s | 49 of 180,000 |
+
+No page had a gap, and at most 13 requests of a run were refused, all at its start. A filtered read of the whole feed found 24,000 flagged records in each minute of full load, to within 24, as expected. A cursor had at most 928 characters.
+
+**What it showed.**
+
+1. A read visited the extents of 4,096 rows in all groups, on the event loop, for a page that ends after 4 MiB: 55% of an intake node's samples. It now stops at the segments that the page can reach. Its gain in the rate was not isolated.
+2. The feed took the CPU time of screens. Its reads now have a thread of their own on a replica, and that and the encoding of HTTP pages run at nice 10. That does not help against a CPU quota.
+3. **48 partitions do not catch up here.** Each partition reads every block again, and for ten minutes a block has the rows of all the node's groups, before it becomes a table. So five read threads scan 48 times the data of 100 groups.
+   A fleet has 100 such threads for the same data, and would catch up by calculation. A cache of each extent's rows could share the work while partitions stay aligned. It was not built, because it would churn an intake node's small heap.
+
+**Wrong guesses.** That the consumers had caught up when their rate fell to that of the writes: they went on reading after the load had stopped. And that the search of extents was the limit.
+
+**Not done.** No simulation, because the simulator charges no time for the bytes of a read, which are the limit. A cursor for 4,096 members was not sent to a real cluster: `FeedCursorsTest` bounds its length by 190,000,
+and `DecisionRoutesTest` sends a long one over a real socket. The first seconds of the first read still cost screens on saturated cores, although the warm-up reads the feed.
