@@ -16,7 +16,8 @@ An iteration so had up to 120 pages, and a small screen needs several iterations
 | After, second run | 5 of 249 | 0 | 119 | Not recorded; the slowest screen took 1.4 s |
 
 **The heap (N48).** The queued rows were millions of small objects, and could fill half of the heap. `LargeRequestQueue` now lets requests of over 1,000 scans wait undecoded, earliest deadline first, while
-the running ones hold a 32nd of the heap. One that waits is packed into one array, and an HTTP body waits unparsed. An urgent request passes, and so does one in each 16th of its timeout if the running ones are stuck.
+the running ones hold a 32nd of the heap. One that waits is packed into one array, and an HTTP body waits unparsed. An urgent request passes. If none has started for a 16th of the next one's timeout, the running ones stop counting.
+The first version started only one more then. An independent tester (a model) showed that three writes to a paused group made two thirds of 100 writes to a healthy one time out.
 
 One run each on five shared cores: 100 screens of 50,000 scans, beside 50 small screens a second with deadlines of 150 ms.
 

@@ -18,7 +18,7 @@ public final class LargeRequestQueue {
     /** A request does not wait for those that have this many times its remaining time. */
     private static final int URGENCY_RATIO = 2;
 
-    /** If no request has started for this share of the next one's timeout, the running ones wait for something else. */
+    /** If no request has started for this share of the next one's timeout, the running ones wait for something else, and stop counting. */
     private static final int TIMEOUT_TO_STALL_RATIO = 16;
 
     private record Entry(long deadlineNanos, long sequence, long timeoutNanos, long heapBytes, Runnable onStart) {}
@@ -42,12 +42,16 @@ public final class LargeRequestQueue {
 
     /** Returns whether a request with this deadline would have to wait. */
     public synchronized boolean isFull(long deadlineNanos) {
-        long nowNanos = clock.getAsLong();
         return runningEntries.stream()
-                        .filter(entry -> entry.deadlineNanos() - nowNanos <= URGENCY_RATIO * (deadlineNanos - nowNanos))
+                        .filter(entry -> holdsBack(entry, deadlineNanos))
                         .mapToLong(Entry::heapBytes)
                         .sum()
                 >= maxRunningBytes;
+    }
+
+    private boolean holdsBack(Entry running, long deadlineNanos) {
+        long nowNanos = clock.getAsLong();
+        return running.deadlineNanos() - nowNanos <= URGENCY_RATIO * (deadlineNanos - nowNanos);
     }
 
     /**
@@ -73,9 +77,12 @@ public final class LargeRequestQueue {
         while (!waitingEntries.isEmpty()) {
             Entry next = waitingEntries.element();
             long stallDelayNanos = lastStartNanos + next.timeoutNanos() / TIMEOUT_TO_STALL_RATIO - clock.getAsLong();
-            if (stallDelayNanos > 0 && isFull(next.deadlineNanos())) {
-                timer = scheduler.apply(stallDelayNanos, this::startRequests);
-                return;
+            if (isFull(next.deadlineNanos())) {
+                if (stallDelayNanos > 0) {
+                    timer = scheduler.apply(stallDelayNanos, this::startRequests);
+                    return;
+                }
+                runningEntries.removeIf(entry -> holdsBack(entry, next.deadlineNanos()));
             }
             runningEntries.add(waitingEntries.remove());
             lastStartNanos = clock.getAsLong();

@@ -48,15 +48,18 @@ class LargeRequestQueueTest {
     }
 
     @Test
-    void startsOneRequestForEachSixteenthOfItsTimeoutWhileTheRunningOnesAreStalled() {
-        List.of("first", "second", "third", "fourth").forEach(name -> addRequest(name, 1_600));
+    void stopsCountingTheRunningRequestsOnceTheyHaveStalled() {
+        addRequest("first", 1_600);
+        addRequest("second", 1_600);
+        Cancellable third = addRequest("third", 1_600);
+        List.of("fourth", "fifth", "sixth").forEach(name -> addRequest(name, 1_600));
         assertThat(timerDueNanos).isEqualTo(100);
 
         nowNanos = timerDueNanos;
         timerTask.run();
+        third.cancel();
 
-        assertThat(startedNames).containsExactly("first", "second", "third");
-        assertThat(timerDueNanos).isEqualTo(200);
+        assertThat(startedNames).containsExactly("first", "second", "third", "fourth", "fifth");
     }
 
     private Cancellable addRequest(String name, long deadlineNanos) {
