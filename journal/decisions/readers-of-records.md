@@ -56,10 +56,10 @@ Each busy group got 400 records a second, as 1,000 screens a second of 40 scans 
 | With a bounded search of extents | 48, on restarted nodes | 210,000 in tables, falling to 25,000 to 35,000 | 9% over 165 s |
 | The same, after `renice` of the threads that read and encode, and of the consumers | 48 | Unchanged | 13 of 170,000 |
 | With those threads at a low priority | 48, on restarted nodes | 65,000 | 23% in the first 5 s, and then 2% |
-| The same | 4 | 195,000. **They caught up from 22 million records, or over nine minutes, in 143 s** | 15 of 170,000 |
-| The same | 4 | 165,000, and from 17 million in 145 s | 49 of 180,000 |
+| The same | 4 | 195,000. **They caught up from 22 million records, or over nine minutes, in 143 s** | 15 of 143,000 |
+| The same | 4 | 160,000, and from 17 million in 145 s | 49 of 180,000 |
 
-No page had a gap, and at most 13 requests of a run were refused, all at its start. A filtered read of the whole feed found 24,000 flagged records in each minute of full load, to within 24, as expected. A cursor had at most 928 characters.
+No page had a gap, and at most 13 requests of a run were refused, all at its start. A filtered read of the whole feed found 24,000 flagged records in each minute of the initial load, to within 24, as expected. A cursor had at most 928 characters.
 
 **What it showed.**
 

@@ -88,6 +88,18 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         this(context, pinner, baseDisk, FileThresholds.DEFAULT, writeExecutor, readExecutor, readExecutor);
     }
 
+    /** Creates a replica whose reads of decision records share {@code readExecutor}. */
+    public ScanReplica(
+            NodeContext context,
+            TopologyPinner pinner,
+            Disk baseDisk,
+            FileThresholds thresholds,
+            BackgroundExecutor writeExecutor,
+            BackgroundExecutor readExecutor,
+            BackgroundExecutor scrubExecutor) {
+        this(context, pinner, baseDisk, thresholds, writeExecutor, readExecutor, scrubExecutor, readExecutor);
+    }
+
     /**
      * Creates a replica that touches {@code baseDisk} only from the executors.
      *
