@@ -32,13 +32,12 @@ final class FailureDetector {
     static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
 
     private static final int PROBERS_PER_NODE = 2;
-    private static final long FULL_DISK_EXPIRY_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final NodeContext context;
     private final Map<String, IntakeHealth> replyByNodeId = new HashMap<>();
     private final Map<String, Duration> downtimeByNodeId = new HashMap<>();
     private final Map<String, Duration> repairTimerByNodeId = new HashMap<>();
-    private final Map<String, Long> fullDiskNanosByNodeId = new HashMap<>();
+    private final FailedDestinations failedDestinations = new FailedDestinations();
     private final ReturnTracker returnTracker = new ReturnTracker();
     private final Set<String> roundProberIds = new HashSet<>();
     private final Set<String> roundUnreachableIds = new HashSet<>();
@@ -65,7 +64,7 @@ final class FailureDetector {
                     .getRepliesList()
                     .forEach(reply -> roundReplyByNodeId.put(reply.getNodeId(), reply));
         } else if (message.getGroupReport().getCopiesList().stream().anyMatch(GroupCopyProgress::getLacksSpace)) {
-            fullDiskNanosByNodeId.put(senderId, context.loop().nanoTime());
+            failedDestinations.recordFailure(senderId, context.loop().nanoTime());
         }
     }
 
@@ -103,12 +102,11 @@ final class FailureDetector {
         if (areMostReplicasUnreachable(topology)) {
             repairTimerByNodeId.clear();
         }
-        fullDiskNanosByNodeId.values().removeIf(nanos -> context.loop().nanoTime() - nanos > FULL_DISK_EXPIRY_NANOS);
         return new FleetHealth(
                 Map.copyOf(replyByNodeId),
                 Map.copyOf(downtimeByNodeId),
                 Map.copyOf(repairTimerByNodeId),
-                Set.copyOf(fullDiskNanosByNodeId.keySet()),
+                failedDestinations.listExcludedIds(context.loop().nanoTime()),
                 returnTracker.advanceRound(
                         topology.getMembers(NodeRole.INTAKE).stream()
                                 .map(Member::getId)
