@@ -17,6 +17,7 @@ import io.shunt.protocol.wire.RowQuery;
 import io.shunt.protocol.wire.TimeRange;
 import io.shunt.storage.retention.Watermark;
 import io.shunt.storage.row.RowBuffer;
+import io.shunt.storage.row.RowKeySet;
 import io.shunt.storage.row.Rows;
 import io.shunt.storage.store.Bucket;
 import io.shunt.storage.store.PageReader;
@@ -24,7 +25,6 @@ import io.shunt.storage.store.ScanStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -41,8 +41,14 @@ import org.jspecify.annotations.Nullable;
  * holds every row above both watermarks that the peer had made durable before the merge started.
  */
 final class Merge {
-    /** Bounds the set of local keys. A larger second is merged in partitions of the key space. */
+    /** A run of one second is merged in partitions of the key space, each with this many local keys. */
     static final int MAX_LOCAL_KEY_COUNT = 65_536;
+
+    /** Bounds the local keys of a run of seconds. With late scans, each run reads most of both logs. */
+    private static final int MAX_RUN_KEY_COUNT = 1 << 20;
+
+    /** The keys of a run, with those that it copies, take at most 32 MiB. */
+    private static final int MAX_SET_KEY_COUNT = 1_500_000;
 
     private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final int MAX_SEND_COUNT = 5;
@@ -264,7 +270,8 @@ final class Merge {
     private void startNextRun() {
         long localRowCount = selectRun();
         if (!runDigests.isEmpty()) {
-            long partitionCount = Math.max(1, Math.ceilDiv(localRowCount, MAX_LOCAL_KEY_COUNT));
+            long partitionCount =
+                    runDigests.size() > 1 ? 1 : Math.max(1, Math.ceilDiv(localRowCount, MAX_LOCAL_KEY_COUNT));
             mergePartition(createQuery(runDigests)
                     .setPartitionMask(Long.highestOneBit(2 * partitionCount - 1) - 1)
                     .build());
@@ -290,7 +297,7 @@ final class Merge {
                 continue;
             }
             long addedRowCount = getLocalDigest(digest).getRowCount();
-            if (!runDigests.isEmpty() && localRowCount + addedRowCount > MAX_LOCAL_KEY_COUNT) {
+            if (!runDigests.isEmpty() && localRowCount + addedRowCount > MAX_RUN_KEY_COUNT) {
                 break;
             }
             runDigests.add(digest);
@@ -300,7 +307,7 @@ final class Merge {
     }
 
     private void mergePartition(RowQuery query) {
-        Set<RowKey> localKeys = new HashSet<>();
+        var localKeys = new RowKeySet();
         Consumer<RowBuffer> collectKeys = page -> {
             for (int offset = 0; offset < page.getSize(); offset += Rows.getLength(page.getArray(), offset)) {
                 localKeys.add(Rows.getKey(page.getArray(), offset));
@@ -310,7 +317,7 @@ final class Merge {
                 query,
                 page -> appendRows(
                         page,
-                        scope.purpose() == Purpose.COPY && localKeys.isEmpty()
+                        scope.purpose() == Purpose.COPY && localKeys.getSize() == 0
                                 // With the source's duplicates, the digests of the two replicas are equal.
                                 ? _ -> true
                                 : offset -> addKey(localKeys, Rows.getKey(page.getArray(), offset))),
@@ -319,8 +326,8 @@ final class Merge {
     }
 
     /** Returns whether {@code keys} lacked {@code key}. The peer's log can have a row many times. */
-    private static boolean addKey(Set<RowKey> keys, RowKey key) {
-        return keys.size() < MAX_LOCAL_KEY_COUNT * 3 / 2 ? keys.add(key) : !keys.contains(key);
+    private static boolean addKey(RowKeySet keys, RowKey key) {
+        return keys.getSize() < MAX_SET_KEY_COUNT ? keys.add(key) : !keys.contains(key);
     }
 
     private void finishPartition(RowQuery query) {

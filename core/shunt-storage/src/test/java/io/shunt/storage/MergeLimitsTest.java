@@ -15,7 +15,6 @@ import io.shunt.storage.row.Bytes;
 import io.shunt.storage.row.RowBuffer;
 import io.shunt.storage.store.GroupBuckets;
 import io.shunt.storage.store.ScanIndex;
-import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -113,7 +112,7 @@ class MergeLimitsTest {
         assertThat(intake.isReady()).isTrue();
     }
 
-    /** Known issue: each query of a merge reads every block with one of its late rows. See journal/bugs/late-scans-slow-recovery.md. */
+    /** Each query of a merge reads every block with one of its late rows. See journal/bugs/late-scans-slow-recovery.md. */
     @Test
     void readsALogWithLateScansOnceToLoadItAndOnceForEachMergedPeer() {
         for (int batchIndex = 0; batchIndex < 300; batchIndex++) {
@@ -132,9 +131,7 @@ class MergeLimitsTest {
 
         assertThat(intake.getMetric("storage_rows")).isEqualTo(600_000);
         double passCount = (double) intake.readBytes / intake.getMetric("storage_disk_bytes");
-        KnownIssue.expectFailure(
-                "passes over the log",
-                () -> assertThat(passCount).as("passes over the log").isLessThanOrEqualTo(3));
+        assertThat(passCount).as("passes over the log").isLessThanOrEqualTo(3);
     }
 
     @Test
