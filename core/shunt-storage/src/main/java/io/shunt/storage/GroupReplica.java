@@ -514,6 +514,9 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (!isProgress) {
             merges.postponePeer(merge.peerId);
         }
+        if (merge.hasTimedOut()) {
+            merges.recordTimeout(merge.peerId);
+        }
         advance();
     }
 
@@ -534,6 +537,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                 || !status.getIncarnationsByNodeIdMap().keySet().containsAll(group.getReplicasList())) {
             return false;
         }
+        merges.recordMessage(peerId);
         store.clocks.recordTime(peerId, status.getWallTimeMillis());
         misplacedRows.recordPeerStatus(peerId, status);
         // A reader follows an adopted lease, so adopting a peer's later ones too would drive the feed clock ahead.

@@ -165,6 +165,11 @@ final class Merge {
         return ended;
     }
 
+    /** Returns whether the merge has ended with an unanswered request. */
+    boolean hasTimedOut() {
+        return ended && requestId != 0;
+    }
+
     long getPeerRowCount() {
         return peerRowCount;
     }

@@ -7,6 +7,7 @@ import io.shunt.storage.store.PageReader;
 import io.shunt.storage.store.ScanStore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,9 @@ final class PeerMerges {
     private final List<String> peerIds = new ArrayList<>();
 
     private final Set<String> postponedPeerIds = new HashSet<>();
+    /** The peers that have sent nothing since a merge timed out. A copy would otherwise wait for a dead one in each of its windows. */
+    private final Set<String> silentPeerIds = new HashSet<>();
+
     private @Nullable Merge merge;
 
     PeerMerges(EventLoop loop, ScanStore store, PageReader reader, Merge.Owner owner, int groupId) {
@@ -60,7 +64,15 @@ final class PeerMerges {
     Optional<String> findNextPeer(Predicate<String> isEligible) {
         return peerIds.stream()
                 .filter(peerId -> !postponedPeerIds.contains(peerId) && isEligible.test(peerId))
-                .findFirst();
+                .min(Comparator.comparing(silentPeerIds::contains));
+    }
+
+    void recordTimeout(String peerId) {
+        silentPeerIds.add(peerId);
+    }
+
+    void recordMessage(String peerId) {
+        silentPeerIds.remove(peerId);
     }
 
     void startMerge(String peerId, Merge.Scope scope) {

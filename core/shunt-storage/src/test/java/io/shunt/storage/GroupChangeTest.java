@@ -236,6 +236,21 @@ class GroupChangeTest {
         finishChange();
     }
 
+    /** The copy has about 35 windows, and a request to a dead source times out after 2.5 s. */
+    @Test
+    void copyWaitsOnlyOnceForASourceThatHasDied() {
+        cluster.setRetention(Duration.ofHours(1));
+        storeWithout(A);
+        Cancellable hold = holdRowPagesTo(E);
+        announceChange(3, A, B, C, E);
+        List.of(B, C).forEach(index -> cluster.get(index).node.crash());
+        hold.cancel();
+
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.get(E).replica.listCopies()).singleElement().matches(copy -> copy.getIsComplete());
+    }
+
     @Test
     void reportsACopyWhoseWritesBlock() {
         storeWithout(A);
