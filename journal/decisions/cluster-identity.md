@@ -22,5 +22,8 @@ The options were compared by reasoning, and only the last was built.
 **Skipped epochs.** `descendsFrom` compared the backup's epoch with the highest one that the last recovery had found, which a second recovery raises past every backup. Each recovery now records the range that it skipped.
 The first version did so only for forced ones. The test failed, because an empty catalog recovers by itself before the operator forces it.
 
+**A repeated recovery.** An independent tester (a model) forced two recoveries without records from one backup. The intake nodes had joined the first, so the second refused them as a sibling's, and its first advice was an empty disk.
+Their records equal those of a real sibling that was made in the same way, so the refusal stays. The message now leads with the step that keeps the scans.
+
 **Limits.** Copies of disks share the id. A topology that was recovered before cluster version 7 is compared as before until the finalization. A forced recovery whose only record is foreign continues that cluster.
 A copy that was made by a forced recovery without records, at the same addresses, cannot be told from a successor.

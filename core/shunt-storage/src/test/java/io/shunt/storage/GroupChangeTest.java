@@ -248,7 +248,7 @@ class GroupChangeTest {
 
         cluster.runFor(Duration.ofSeconds(10));
 
-        assertThat(cluster.get(E).replica.listCopies()).singleElement().matches(copy -> copy.getIsComplete());
+        assertThat(cluster.getGroup().hasChange()).isFalse();
     }
 
     @Test

@@ -167,9 +167,10 @@ public final class CatalogWitness implements Component {
         if (hasConflict && hasForeignRecord(offeredTopology)) {
             return "this disk has an unrelated catalog history, of another cluster or from before the loss of all records; "
                     + (offeredTopology.getLineage().getHasUnknownPredecessor()
-                            ? "restore a backup of its catalog, or "
+                            ? "restore a backup of its catalog; without one, "
                             : "")
-                    + "start the node on an empty disk, or, if the disk is certainly this cluster's, delete its files witness and witness.copy";
+                    + "if its data is this cluster's, keep it by deleting only its files witness and witness.copy, and restart the node; "
+                    + "only if it is another cluster's, start the node on an empty disk";
         }
         if (hasConflict && !hasPromised()) {
             return "this node has recorded a later or unrelated catalog history; run shunt catalog recover, or discard the record by starting the node on an empty disk";
