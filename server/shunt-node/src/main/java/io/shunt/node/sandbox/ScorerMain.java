@@ -8,7 +8,6 @@ import io.shunt.worker.scoring.ScoreRun;
 import io.shunt.worker.scoring.ScorerAdapter;
 import io.shunt.worker.scoring.ScorerLimits;
 import io.shunt.worker.scoring.ScorerSandbox;
-import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -51,16 +50,27 @@ public final class ScorerMain {
     /** The process is of no use without any one of its services, and the worker replaces it when it halts. */
     private static void startService(String name, Path directory, Service service) {
         Thread.ofPlatform().name(name).start(() -> {
-            try (Closeable _ = () -> DirectoryTrees.delete(directory)) {
+            try {
                 service.run();
             } catch (EOFException _) {
                 // The worker has ended.
             } catch (IOException | InterruptedException | RuntimeException e) {
                 System.err.println("shunt: the scorer process halts, because its thread=" + name + " failed: " + e);
             } finally {
-                Runtime.getRuntime().halt(1);
+                haltProcess(directory);
             }
         });
+    }
+
+    /** All services end when the worker does, and only the first may delete {@code directory}. */
+    private static synchronized void haltProcess(Path directory) {
+        try {
+            DirectoryTrees.delete(directory);
+        } catch (IOException e) {
+            System.err.println("shunt: the scorer process cannot delete directory=" + directory + ": " + e);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     private static void serveWorker(Path directory) throws IOException {
