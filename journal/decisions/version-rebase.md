@@ -48,6 +48,10 @@ A pass must end before the next version is delivered. By calculation, not measur
 some hundred thousand rows, or if each change is over about 0.5% of the catalog with the stand-in above. Such a sweep ends in the first longer gap, or
 times out. Passes on several threads are untried. Screens [wait for a long sweep](thin-client.md#long-sweeps) only once it is sending its result.
 
+Threads would not cure `LongSweepTest.finishesWhileEachChangeReplacesATenthOfTheRules`. Each of its changes costs 7,000 rows a tenth of 4 ms, which is 2.8 s of CPU time every 0.5 s, or 5.6 cores.
+Its workers have four and each coordinator one. Only a delay of the client's other results could let that sweep end, which is the rejected handover.
+One cause of such timeouts was not the rebase at all: [a topology epoch](../bugs/epoch-restarts-parts.md) between two versions discarded the sweep's work.
+
 `models/rebase.pml` checks the rebase, attaching roots and the client's order, and five naive variants fail in it.
 
 ## Many small sweeps

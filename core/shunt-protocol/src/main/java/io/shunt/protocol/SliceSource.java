@@ -15,6 +15,9 @@ public interface SliceSource {
     /** A slice whose listed rows have more bytes is split. */
     int MAX_LISTED_BYTES = 512 << 10;
 
+    /** A key partition may list this many times as much, because each partition of a second reads all rows of that second. */
+    int PARTITION_SIZE_FACTOR = 4;
+
     @FunctionalInterface
     interface RowVisitor {
         void visitRow(long keyHigh, long keyLow, byte[] bytes, int payloadOffset, int payloadLength);

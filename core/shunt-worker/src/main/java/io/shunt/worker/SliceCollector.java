@@ -73,8 +73,12 @@ final class SliceCollector implements SliceSource.RowVisitor {
 
     /** Returns whether the slice lists too many rows. Further rows are then ignored. */
     boolean isFull() {
-        return listedBytes > SliceSource.MAX_LISTED_BYTES
-                || (request.getMaxListedRowCount() > 0 && listedRows.size() > request.getMaxListedRowCount());
+        int sizeFactor = request.getSlice().getPartitionMask() == 0 ? 1 : SliceSource.PARTITION_SIZE_FACTOR;
+        return listedBytes > sizeFactor * SliceSource.MAX_LISTED_BYTES || exceedsRowLimit();
+    }
+
+    boolean exceedsRowLimit() {
+        return request.getMaxListedRowCount() > 0 && listedRows.size() > request.getMaxListedRowCount();
     }
 
     private ScanFields locateFields(byte[] bytes, int payloadOffset, int payloadLength) {

@@ -101,6 +101,16 @@ public final class SliceReader {
                 .build();
     }
 
+    private SliceReply splitFullSlice(SliceRequest request) {
+        int maxRowCount = collector.getRowCount() / 2;
+        SliceReply reply = splitSlice(request, maxRowCount);
+        boolean startsPartitions = request.getSlice().getPartitionMask() == 0
+                && reply.getSubslicesList().stream().anyMatch(slice -> slice.getPartitionMask() != 0);
+        return startsPartitions && !collector.exceedsRowLimit()
+                ? splitSlice(request, SliceSource.PARTITION_SIZE_FACTOR * maxRowCount)
+                : reply;
+    }
+
     private void startRead(Read read) {
         executor.submit(
                 Executors.callable(() -> collector.startSlice(read.request(), read.isCancelled())),
@@ -137,7 +147,7 @@ public final class SliceReader {
             if (read.isCancelled().getAsBoolean()) {
                 refuseRead(ScanPage.Status.UNAVAILABLE);
             } else if (collector.isFull()) {
-                finishRead(splitSlice(read.request(), collector.getRowCount() / 2));
+                finishRead(splitFullSlice(read.request()));
             } else if (page.getStatus() == ScanPage.Status.COMPLETE) {
                 finishRead(collector.buildReply());
             } else {
