@@ -11,6 +11,10 @@
 | The quarantine accepted that quarter too, which explains the later 422 by reading | It needs half |
 | A wait for a future counted as waiting for input | `ExecutorThreads` counts the threads that run a task. If fewer do than calls wait, the younger calls are blocked. While a task needs a core, a waiting call gains only that task's CPU time |
 
+An independent tester (a model) broke the first version of that in two ways. It missed tasks of `thenApplyAsync`, so any pool thread that is not idle now counts. And it took a background task for the cause of other calls' waits, so that hung rows were never listed.
+The tasks that run while the process is first idle are now omitted. One that starts later still makes a query with several hung futures time out.
+Reading the executors' queues would be exact, but needs `--add-opens`, which would probably cost the scorer processes their AOT cache.
+
 **What remains, and why.** A call that has had *c* of CPU time and has not returned may spin, or may need *c* + 1 ms. No worker can tell.
 `ScorersIT.poisonRowCostsOnlyItsOwnVerdict[spins]` expects 422 for the first query with a spinning row, also on a starved machine, so a sound row in the same position gets that 422 too.
 The charge therefore stays for a query without `on_score_error: list`, which has no verdicts either way. It changes only the error, from 504 to a 422 that names the row, and is not remembered.

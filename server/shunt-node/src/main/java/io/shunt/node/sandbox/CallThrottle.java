@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,12 @@ final class CallThrottle {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long LONG_CALL_CPU_NANOS = MILLISECONDS.toNanos(10);
 
+    /** A process that is not idle for the time of one thread dump by then stops looking for background tasks. */
+    private static final int MAX_SAMPLED_BATCH_COUNT = 10;
+
     private final ThreadThrottle throttle = new ThreadThrottle();
+    private final AtomicLong startedBatchCount = new AtomicLong();
+    private volatile boolean knowsBackgroundTasks;
     private final ExecutorThreads executorThreads = new ExecutorThreads();
     private final Map<Integer, Entry> entryBySlot = new ConcurrentHashMap<>();
 
@@ -86,11 +92,13 @@ final class CallThrottle {
     Entry addEntry(int slotIndex) {
         var entry = new Entry();
         entryBySlot.put(slotIndex, entry);
+        startedBatchCount.incrementAndGet();
         return entry;
     }
 
     void removeEntry(int slotIndex) {
         requireNonNull(entryBySlot.remove(slotIndex)).lease.close();
+        findBackgroundTasks();
     }
 
     /** Either value also marks the batch as overdue. */
@@ -113,6 +121,18 @@ final class CallThrottle {
                 throttleLongCalls(processorCount);
                 publishCallStates();
                 Thread.sleep(Duration.ofNanos(OwnTime.INTERVAL_NANOS));
+            }
+        }
+    }
+
+    /** Samples the executors after the first batch, by which a scorer has started its background tasks. */
+    private void findBackgroundTasks() {
+        long batchCount = startedBatchCount.get();
+        if (!knowsBackgroundTasks && entryBySlot.isEmpty()) {
+            Map<Long, String> taskByThreadId = ExecutorThreads.listTasksByThreadId();
+            knowsBackgroundTasks = startedBatchCount.get() == batchCount || batchCount > MAX_SAMPLED_BATCH_COUNT;
+            if (startedBatchCount.get() == batchCount) {
+                executorThreads.setBackgroundTasks(taskByThreadId);
             }
         }
     }

@@ -267,6 +267,39 @@ class ProcessSandboxTest {
         }
     }
 
+    @Test
+    void countsTheWaitOfEachCallForInputBesideABackgroundTask() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createForClass("risk", RemoteScorer.class.getName(), List.of(), Map.of()))) {
+            var control = new CompletableFuture<BatchResult>();
+            var _ = sendBatch(sandbox, control, "CONTROL");
+            control.join();
+            var _ = sendBatch(sandbox, new CompletableFuture<>(), "first");
+            ScorerProcess.PendingBatch second = sendBatch(sandbox, new CompletableFuture<>(), "second");
+            var _ = second.truncateBatch();
+
+            assertThat(waitUntil(() -> second.getOwnNanos() > 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+        }
+    }
+
+    /** No response ever arrives. */
+    public static final class RemoteScorer implements Scorer {
+        public RemoteScorer() {
+            var started = new CompletableFuture<Boolean>();
+            Executors.newSingleThreadExecutor().execute(() -> {
+                started.complete(true);
+                new CompletableFuture<Integer>().join();
+            });
+            started.join();
+        }
+
+        @Override
+        public int score(Scan scan) {
+            return scan.parcel().equals("CONTROL") ? 0 : new CompletableFuture<Integer>().join();
+        }
+    }
+
     /** Runs every row except the control row on one thread of its own. */
     public static final class ExecutorScorer implements Scorer {
         private final Executor executor = Executors.newSingleThreadExecutor();
@@ -274,7 +307,8 @@ class ProcessSandboxTest {
         @Override
         public int score(Scan scan) {
             if (!scan.parcel().equals("CONTROL")) {
-                CompletableFuture.runAsync(
+                CompletableFuture.completedFuture(0)
+                        .thenRunAsync(
                                 () -> {
                                     while (scan.parcel().equals("hangs")) {
                                         LockSupport.parkNanos(SECONDS.toNanos(1));
