@@ -158,7 +158,7 @@ final class RequestEvaluator {
         }
     }
 
-    /** Returns work for another thread, which fills the cache of a rule change. Its decision tells only whether it was interrupted. */
+    /** Returns work for another thread, which fills the cache of a rule change. Its decision counts only if it was interrupted or stages the change. */
     Callable<Decision> createCompilation(CatalogState state, Request request) {
         request.getChangeCache().removeLimit();
         var evaluator = new RequestEvaluator(

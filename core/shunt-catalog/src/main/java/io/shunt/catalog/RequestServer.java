@@ -376,7 +376,7 @@ final class RequestServer {
             compilingWrite = write;
             compiledCall = write.call();
             // The next evaluation repeats a failure, and reports it.
-            Consumer<Object> onEnd = outcome -> endCompilation(write, outcome instanceof Decision.Compile);
+            Consumer<Object> onEnd = outcome -> endCompilation(write, outcome);
             replica.background()
                     .submit(
                             () -> evaluator.createCompilation(replica.getState(), write.request()),
@@ -406,15 +406,19 @@ final class RequestServer {
     }
 
     /** An interrupted change keeps its position, and the rules that it has compiled. */
-    private void endCompilation(Write write, boolean wasInterrupted) {
+    private void endCompilation(Write write, Object outcome) {
         compilingWrite = null;
         write.request().getChangeCache().setInterrupted(false);
-        if (wasInterrupted) {
+        if (outcome instanceof Decision.Compile) {
             compiledCall = null;
             compileQueue.addFirst(write);
         } else if (write.request().getHeader().hasPreviewChange()) {
             readQueue.add(new Read(write.call(), write.request(), readCount++));
             startRead();
+        } else if (outcome instanceof Decision.Stage(StagedChange change) && isUnfinished(write.call())) {
+            // Workers add the changes that have overtaken it, so only the commit needs an evaluation for which bans
+            // wait.
+            stageChange(write, change);
         } else {
             writeQueue.add(write);
         }

@@ -51,6 +51,23 @@ class LargeChangeTest {
     }
 
     @Test
+    void overtakenChangeIsStagedWithoutAnEvaluationForWhichBansWait() {
+        List<Long> baseVersions = new ArrayList<>();
+        var _ = cluster.network.observe((_, _, envelope) -> {
+            if (envelope.getCatalog().getAnnouncement().hasStagedOffer()) {
+                baseVersions.add(
+                        envelope.getCatalog().getAnnouncement().getStagedOffer().getBaseVersion());
+            }
+        });
+        CompletableFuture<CatalogResponse> large = startChange(encodeUpserts(rules));
+
+        cluster.upsert("ban");
+
+        assertThat(cluster.await(large).getVersion()).isEqualTo(3);
+        assertThat(baseVersions).containsOnly(1L);
+    }
+
+    @Test
     void bansThatNeedACompilationInterruptAMuchLargerOneAtMostFourTimes() {
         cluster.compilationNanos = Duration.ofSeconds(2).toNanos();
         CompletableFuture<CatalogResponse> large = startChange(encodeUpserts(createRules("rule", 30_000)));

@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.ClusterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,24 @@ public final class ChangeCache {
     private @Nullable Base base;
     private RuleChanges.@Nullable Evaluation evaluation;
     private @Nullable ShuntException refusal;
+    private @Nullable DiffChecks diffChecks;
+
+    /** The results that depend only on a diff, and so survive the changes that overtake it without touching its rules. */
+    static final class DiffChecks {
+        private final List<ResolvedChange.Entry> entries;
+        private final Set<String> unchangedIds;
+
+        boolean areUpsertsValid;
+
+        /** The rules that an edit narrows, or null until they are known. */
+        @Nullable
+        List<String> narrowedIds;
+
+        private DiffChecks(List<ResolvedChange.Entry> entries, Set<String> unchangedIds) {
+            this.entries = entries;
+            this.unchangedIds = unchangedIds;
+        }
+    }
 
     /** The change needs more than {@link #MAX_INLINE_BYTES}, and {@link #removeLimit} was not called, or it is interrupted. */
     public static final class InlineLimitException extends RuntimeException {
@@ -98,6 +117,17 @@ public final class ChangeCache {
             checkLimit(state.history().getByteCount());
             return rules.getTable(state, pastVersion).copy();
         });
+    }
+
+    /** Returns the results of the previous call if {@code change} has the same diff, and otherwise empty ones. */
+    DiffChecks getDiffChecks(ResolvedChange change) {
+        List<ResolvedChange.Entry> entries = List.copyOf(change.getEntries());
+        if (diffChecks == null
+                || !diffChecks.entries.equals(entries)
+                || !diffChecks.unchangedIds.equals(change.getUnchangedIds())) {
+            diffChecks = new DiffChecks(entries, change.getUnchangedIds());
+        }
+        return diffChecks;
     }
 
     boolean hasUpsert(ByteString rule) {

@@ -8,6 +8,7 @@ import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.rules.CompiledRules;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -45,16 +46,21 @@ public final class CompiledSizes {
 
     /** Throws {@link ShuntException} if {@code rule} is invalid or past a limit. */
     public void addRule(Rule rule, ByteString encoded) {
+        addRule(rule.id(), encoded, () -> rule);
+    }
+
+    /** Calls {@code decodeRule} only if no earlier evaluation has compiled the rule. */
+    void addRule(String id, ByteString encoded, Supplier<Rule> decodeRule) {
         hasSkippedUpsert |= cache.hasUpsert(encoded);
-        long ruleBytes = cache.measureUpsert(encoded, () -> upserts.add(rule, MAX_RULE_BYTES));
+        long ruleBytes = cache.measureUpsert(encoded, () -> upserts.add(decodeRule.get(), MAX_RULE_BYTES));
         if (ruleBytes > MAX_RULE_BYTES) {
-            throw createError("rule id='%s'".formatted(rule.id()), MAX_RULE_BYTES);
+            throw createError("rule id='%s'".formatted(id), MAX_RULE_BYTES);
         }
         upsertedBytes += ruleBytes;
         upsertedEncodedBytes += encoded.size();
         long maxChangeBytes = Math.max(MAX_RULE_BYTES, MAX_EXPANSION * upsertedEncodedBytes);
         if (upsertedBytes > maxChangeBytes) {
-            throw createError("the changed rules up to id='%s'".formatted(rule.id()), maxChangeBytes);
+            throw createError("the changed rules up to id='%s'".formatted(id), maxChangeBytes);
         }
         if (upsertedBytes > MAX_VERSION_BYTES + RESERVE_BYTES) {
             throw createError("the rules", MAX_VERSION_BYTES);

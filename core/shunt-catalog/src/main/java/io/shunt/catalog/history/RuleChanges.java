@@ -241,7 +241,20 @@ public final class RuleChanges {
                 : MatchingVersion.fromNumber(state.getMatchingVersion(base.version()));
         var compiledRules = new CompiledRules(scorerNames, matchingVersion, delta.getUpsertsCount());
         var sizes = new CompiledSizes(base.rules(), compiledRules, base.cache());
-        change.getEntries().forEach(entry -> compileEntry(state, entry, sizes, restoresStoredRules));
+        ChangeCache.DiffChecks checks = base.cache().getDiffChecks(change);
+        for (ResolvedChange.Entry entry : change.getEntries()) {
+            if (!entry.after().isEmpty() && checks.areUpsertsValid) {
+                sizes.addRule(entry.id(), entry.after(), () -> CatalogCodec.decodeRule(entry.after()));
+            } else if (!entry.after().isEmpty()) {
+                Rule rule = CatalogCodec.decodeRule(entry.after());
+                sizes.addRule(rule, entry.after());
+                validateUpsert(state, entry, rule, restoresStoredRules);
+            }
+            if (!entry.before().isEmpty()) {
+                sizes.removeRule(entry.id(), entry.before());
+            }
+        }
+        checks.areUpsertsValid = true;
         long compiledBytes =
                 sizes.checkVersion(state.getVersion(base.version()).getCompiledBytes(), restoresStoredRules);
 
@@ -267,22 +280,15 @@ public final class RuleChanges {
         return (compiled == null ? command : command.setCompiledDelta(compiled)).build();
     }
 
-    private static void compileEntry(
-            CatalogState state, ResolvedChange.Entry entry, CompiledSizes sizes, boolean isStoredRule) {
-        if (!entry.after().isEmpty()) {
-            Rule rule = CatalogCodec.decodeRule(entry.after());
-            sizes.addRule(rule, entry.after());
-            String feature = FeatureGate.V0_6.isOpen(state.topology()) ? null : RuleValidator.findGatedFeature(rule);
-            if (feature != null) {
-                FeatureGate.V0_6.requireOpen(state.topology(), feature);
-            }
-            if (!isStoredRule) {
-                RuleValidator.validateNewItems(
-                        rule, entry.before().isEmpty() ? null : CatalogCodec.decodeRule(entry.before()));
-            }
+    private static void validateUpsert(
+            CatalogState state, ResolvedChange.Entry entry, Rule rule, boolean isStoredRule) {
+        String feature = FeatureGate.V0_6.isOpen(state.topology()) ? null : RuleValidator.findGatedFeature(rule);
+        if (feature != null) {
+            FeatureGate.V0_6.requireOpen(state.topology(), feature);
         }
-        if (!entry.before().isEmpty()) {
-            sizes.removeRule(entry.id(), entry.before());
+        if (!isStoredRule) {
+            RuleValidator.validateNewItems(
+                    rule, entry.before().isEmpty() ? null : CatalogCodec.decodeRule(entry.before()));
         }
     }
 

@@ -31,9 +31,13 @@ final class UnseenBans {
                 .checkLimit(modified.stream()
                         .mapToLong(entry -> entry.before().size())
                         .sum());
-        RuleDiff diff = change.decodeDiff();
-        Set<String> remainingIds = new HashSet<>(BanCoverage.findNarrowedRuleIds(
-                new RuleDiff(List.of(), diff.modified(), List.of()), streamAssertedRules(base, change, diff)));
+        ChangeCache.DiffChecks checks = base.cache().getDiffChecks(change);
+        if (checks.narrowedIds == null) {
+            RuleDiff diff = change.decodeDiff();
+            checks.narrowedIds = BanCoverage.findNarrowedRuleIds(
+                    new RuleDiff(List.of(), diff.modified(), List.of()), streamAssertedRules(base, change, diff));
+        }
+        Set<String> remainingIds = new HashSet<>(checks.narrowedIds);
         if (remainingIds.isEmpty()) {
             return;
         }
