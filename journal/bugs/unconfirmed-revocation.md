@@ -10,7 +10,7 @@
 | Hold the revocation until the witnesses return | The answer would be exact, but the token would work meanwhile |
 | Tell the caller which part is unknown | Done |
 
-**Fix.** The coordinator pins while a revocation waits. If the token is gone at the timeout, the error says that it is revoked, and what a recovery could do. The code stays, since a success would be a false promise.
+**Fix.** The coordinator pins while a revocation waits. If the token is gone at the timeout, the error says that it is revoked, and what a recovery could do. It ends 500 ms early, because on real processes the client's own timeout hid the first version of that error. The code stays, since a success would be a false promise.
 
 **Test.** `UnrecordedChangeTest.unrecordedRevocationReportsThatItIsInEffect`.
 

@@ -49,6 +49,9 @@ final class RequestForwarder {
     /** A leader that has failed is replaced sooner than this, so one that is silent for longer still reaches its peers. */
     private static final long LEADER_SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+    /** The error of a revocation that is in effect must arrive before the caller's own timeout, which would not say so. */
+    private static final long REVOCATION_MARGIN_NANOS = MILLISECONDS.toNanos(500);
+
     private final NodeContext context;
     private final EventLoop loop;
     private final QuorumPinner pinner;
@@ -318,7 +321,9 @@ final class RequestForwarder {
 
         private void scheduleTimeout(long maxDelayNanos) {
             timeout.cancel();
-            timeout = loop.schedule(Math.clamp(deadlineNanos - loop.nanoTime(), 0, maxDelayNanos), this::fail);
+            long marginNanos = !hasResponse && isRevocationInEffect() ? REVOCATION_MARGIN_NANOS : 0;
+            timeout = loop.schedule(
+                    Math.clamp(deadlineNanos - marginNanos - loop.nanoTime(), 0, maxDelayNanos), this::fail);
         }
 
         private void schedulePoll(long delayNanos) {
@@ -334,6 +339,10 @@ final class RequestForwarder {
             return replicaIds.get((replicaIds.indexOf(replicaId) + offset) % replicaIds.size());
         }
 
+        private boolean isRevocationInEffect() {
+            return hadRevokedToken && !hasRevokedToken(pinner.getStablePin());
+        }
+
         /** Returns whether the request is a revocation whose token is valid under {@code pin}. */
         private boolean hasRevokedToken(Pin pin) {
             return request.hasRevokeToken()
@@ -342,7 +351,7 @@ final class RequestForwarder {
         }
 
         private void fail() {
-            if (hadRevokedToken && !hasRevokedToken(pinner.getStablePin())) {
+            if (isRevocationInEffect()) {
                 finish(
                         createFailure(
                                 ErrorCode.OUTCOME_UNKNOWN,

@@ -7,12 +7,14 @@ import io.shunt.catalog.backup.Backups;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.client.ShuntClient;
 import io.shunt.client.WireClient;
+import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.file.DurableFiles;
 import io.shunt.protocol.wire.BackupPage;
 import io.shunt.protocol.wire.BackupSummary;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.RestoreOptions;
+import io.shunt.protocol.wire.ScorerVersion;
 import io.shunt.protocol.wire.StoredVersion;
 import io.shunt.protocol.wire.VersionInfo;
 import java.io.BufferedInputStream;
@@ -24,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -155,8 +158,10 @@ public final class CatalogCommand {
             Path file, BackupSummary summary, ConnectionOptions connection, RestoreOptions.Builder options)
             throws IOException {
         var activeVersion = new AtomicLong();
+        var scorers = new AtomicReference<>(ScorerVersion.getDefaultInstance());
         try (ShuntClient client = connection.createClient()) {
             readPages(file, page -> {
+                scorers.set(KeptScorerVersions.listVersions(page.getTopology()).getFirst());
                 // Only the last page applies the options, and a request with a new token waits for the token leases.
                 var request = CatalogRequest.newBuilder()
                         .setRestoreBackupPage(
@@ -174,6 +179,11 @@ public final class CatalogCommand {
         if (activeVersion.get() > summary.getLastVersion()) {
             getOut().println("Any later rule changes are lost. The backup's rules are active as version "
                     + activeVersion);
+        }
+        if (scorers.get().getIsPublished()) {
+            getOut().printf(
+                            "The backup lacks the code of its scorer_digest=%s. If shunt scorers status shows it as active on workers that lack it, publish it again%n",
+                            KeptScorerVersions.formatDigest(scorers.get().getDigest()));
         }
     }
 
