@@ -9,4 +9,6 @@ A ban behind a committed version waits, but no worker could have applied it. Wit
 
 **Tests.** In `StagedChangeTest`: `changeWaitsPastItsTimeoutForWorkersThatAreStillIndexingAndDelaysNoBan` and `changeIsActivatedAlthoughNoWorkerEverFinishesItsIndex`.
 
+The first version counted a download as indexing, so a worker whose chunks were lost extended the timeout. `LargeChangeTest.banDoesNotShortenTheWaitForWorkersToIndexALargeChange` showed that.
+
 **Cost.** The author of such a change can get `OUTCOME_UNKNOWN`, where queries failed before.

@@ -21,3 +21,11 @@ and delays changes meanwhile.
 **Tests.** `HistorySizeTest`, and `RequestForwardingTest.withdrawsIdleOffersPastTheLimitOfBytes`.
 
 **Cost.** A new limit, at about the size that used to crash. One more copy of each delta when it is applied.
+
+**Bans past the reserve (N27).** `smallChangeAlwaysFits` stays an expected failure. Each version takes at least 700 bytes of a heap and a snapshot that are finite, so some ban must be refused unless versions are deleted. These were compared by reasoning, and none was built:
+
+| Option | Outcome |
+| --- | --- |
+| Exempt bans from the limit | The replicas then exit with `OutOfMemoryError`, or write a snapshot that Ratis cannot checksum, which was this bug. Queries stop too |
+| Drop the oldest versions | Recalls, reproductions of verdicts, idempotency keys, backups and the conflicts of edits all read them. It is a change of the product, which [a new history](../../docs/recovery.md#3-restore-a-backup) offers as the operator's choice |
+| A larger reserve | It only moves the refusal. Large changes are refused 10,000 bans or more earlier |

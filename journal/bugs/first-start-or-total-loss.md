@@ -29,3 +29,7 @@ with nodes down, the operator's statement is `--trust-catalog-disk`. [Stale disk
 expected failures `revocationSurvivesTheLossOfEveryDisk` and `newClusterStartsWhileOneNodeIsDown`.
 
 **Cost.** None.
+
+**A second attempt (N26)** let an empty catalog start once most nodes had answered without a record, and the others had been silent for 10 s. `newClusterStartsWhileOneNodeIsDown` then passed, and
+`emptyCatalogNeedsAForcedRecoveryIfMostWitnessesAreEmptyToo` failed: the catalog took itself for new, although the silent node had the record of its predecessor. These are the two situations of the second row above, so the attempt was undone.
+The operator's statement is now `shunt catalog recover --force`, which the replicas' status names, or a cluster file without that node.

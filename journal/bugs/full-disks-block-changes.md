@@ -21,3 +21,6 @@ An independent tester (a model) showed the latter. Overwriting its only file was
 **Tests.** In `WitnessTest`: `writesALongerRecordIntoTheSpaceThatItHas` and `readsRecordsThatGrowAndShrinkDespiteOneTornFile`.
 
 **Cost.** A second copy, and 128 KiB, on each node outside the catalog. A write still takes two syncs.
+
+**A second look (N28)** built nothing. Two slots in the unused part of the old file's last block would need no space. The test's record of 253 bytes would fit, but a record has every member, so that of a fleet exceeds a block.
+Release 0.5.0 could not read that format after a rollback either. On a copy-on-write file system, deleting the copy frees space, but the scan store competes for it, and the node would be left with one file.

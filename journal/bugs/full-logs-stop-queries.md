@@ -9,3 +9,7 @@
 **Test.** `RatisLogIT.answersPinsWhileAMajorityCannotWriteItsLogs`.
 
 **Open.** A pause of one of three replicas while another restarts leaves no majority, so no fix is possible. A replica that restarts on a full disk answers no pin either, because its register is gone.
+
+On real processes, with the third replica paused throughout, queries returned 4.9 s after the kill of the restarted one, which includes its start. The witnesses stand in for the paused replica.
+Pins from the one remaining replica were rejected: it cannot tell this from a partition whose other side acknowledges a ban. A lease would tell, but makes P2 depend on clocks, and delays each failover by its length.
+For a restart on a full disk, a reserve file that the replica deletes was considered, and not built. Whatever filled the disk takes that space too, and the election needs a write.

@@ -22,3 +22,11 @@ That fix let an idle, drained worker stand for the loaded ones, and a fourth tes
 **Open.** A leader that reaches at least half of the workers ignores the load of the others, so its holders can be too few for 2 s. Waiting then would delay each ban by 3 s while one of two workers is down.
 `leaderThatReachesHalfOfTheWorkersWaitsForTheCapacityThatTheLoadNeeds` is the expected failure. This case was not run on real processes.
 The leader also cannot tell dead workers from unreachable ones. With only a drained worker alive, a fifth tester (a model) saw 100,000 rules take 14.8 s, against 1.9 s in 0.2.0, and a ban behind them time out.
+
+**Later (N55).** [Polls through a follower](../decisions/staged-changes.md#silent-workers) ended the waits above. A check on real processes, with four rule workers and about 200 screens a second, one run each:
+
+| Workers that the leader cannot reach | Six bans in series | 80 concurrent bans | Screens that failed |
+| --- | --- | --- | --- |
+| None | 0.07 to 0.13 s | All acknowledged within 3.4 s | 0 of 745 |
+| Three | 0.05 to 0.11 s | All within 2.5 s | 0 of 566 |
+| All four, which are most witnesses too | 3.1 s, in which the leader stepped down, and then 0.04 to 0.06 s | All within 2.5 s | 0 of 1,595 |

@@ -17,3 +17,5 @@ From 150 ms to the nearest majority, it adds twice that time to both timeouts. A
 **Review** of the test's change from 800 ms to 400 ms, by a model that did not write it: accepted, as strict for an expected failure. With today's timeout, replies still take 800 ms, and the assertion is unchanged.
 With `INITIAL_TIMEOUT_MILLIS` raised to 750, the new test reported that the issue was gone, and the old one did not. Once it passes, it proves only 400 ms, so a fix also needs a test at the reported 450 ms and above.
 A fix that leaves `Elections.getTimeoutNanos` unchanged still faces 800 ms.
+
+**On real processes,** with a delaying proxy between three replicas, a ban was acknowledged 5.1, 6.8 and 9.7 s after the leader was paused, at round trips of 400, 600 and 900 ms. Its first attempt got `OUTCOME_UNKNOWN` each time.

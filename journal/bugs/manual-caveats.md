@@ -32,3 +32,6 @@ A cold fleet's first seconds, and a slowed coordinator that stays ready, cause e
 
 A default local cluster ran at f39710b2 on two cores, without load. A random catalog majority was paused for 3, 8 and 20 s, three times each.
 The first acknowledgement came 0.23 to 0.65 s after it resumed. The bound of 2 s was still not restored: earlier runs under load took up to 4.4 s, and an election with random timeouts has no upper bound.
+
+A later attempt to reproduce the 4.4 s (N63) failed. It paused or isolated a random majority for 1 to 20 s, ten times among three replicas and 24 times among five, under about 200 screens a second on four busy cores.
+The first acknowledgement came 0.09 to 0.88 s after the majority's return, and no such change needed a repeat.
