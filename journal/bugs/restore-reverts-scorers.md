@@ -10,6 +10,9 @@ It also restores the version up to which a recall spans a change of scorers.
 Always taking the backup's was rejected: a file that the backup does not know may be newer than the backup, or have the documented stand-in for a scorer that only old versions use.
 Storing the packages in the backup was rejected, because the catalog does not have them, and each can have 1 GiB.
 
-**Test.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`.
+A tester (a model) of that fix found two faults. An activation in an old witness record counted as the operator's choice, so older scorers stayed; a backup now always replaces an earlier record of its own catalog.
+And a file whose scorers the backup had published, but not yet activated, counted as outdated; only a version that has been active does now.
+
+**Tests.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`, and two tests of a restore in `ScorerChangesTest`.
 
 **Cost.** After such a restore, queries that need a score wait for the operator.

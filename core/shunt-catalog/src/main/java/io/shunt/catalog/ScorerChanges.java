@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Limits;
 import io.shunt.api.ShuntException;
+import io.shunt.protocol.ClusterIdentities;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.KeptScorerVersions;
 import io.shunt.protocol.Topology;
@@ -107,19 +108,16 @@ public final class ScorerChanges {
     }
 
     /**
-     * Activates the scorers of {@code backup} if the cluster file, which supplied those of {@code topology}, is out of date: the
-     * backup's were published, or have replaced the file's. Until the workers have them, scoring fails.
+     * Activates the scorers of {@code backup} if those of {@code topology} come from an earlier record of its catalog, or from an
+     * outdated cluster file. Until the workers have them, scoring fails.
      */
     public static void restoreScorers(ClusterState.Builder topology, ClusterState backup) {
         ClusterState current = topology.build();
         topology.setScorerChangeVersion(Math.max(current.getScorerChangeVersion(), backup.getScorerChangeVersion()));
         ScorerVersion restored = KeptScorerVersions.listVersions(backup).getFirst();
-        boolean isOutOfDate = restored.getIsPublished()
-                || KeptScorerVersions.findVersion(backup, current.getScorerDigest())
-                        .isPresent();
-        boolean hasOwnActivation = current.getScorerVersionsList().stream().anyMatch(ScorerVersion::getHasBeenActive);
-        if (!isOutOfDate
-                || hasOwnActivation
+        boolean isEarlierRecord =
+                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup);
+        if (!(isEarlierRecord || hasOutdatedClusterFile(current, backup))
                 || !differOnlyAtEnd(restored.getNamesList(), current.getScorerNamesList())) {
             return;
         }
@@ -138,6 +136,17 @@ public final class ScorerChanges {
                                     .orElse(ByteString.EMPTY))
                             .build());
         }
+    }
+
+    /** A file with a version that {@code backup} has published but never activated is newer than it. */
+    private static boolean hasOutdatedClusterFile(ClusterState current, ClusterState backup) {
+        boolean hasOwnActivation = current.getScorerVersionsList().stream().anyMatch(ScorerVersion::getHasBeenActive);
+        return !hasOwnActivation
+                && KeptScorerVersions.findVersion(backup, current.getScorerDigest())
+                        .map(ScorerVersion::getHasBeenActive)
+                        .orElse(KeptScorerVersions.listVersions(backup)
+                                .getFirst()
+                                .getIsPublished());
     }
 
     static void removeVersion(ClusterState.Builder topology, long digest) {

@@ -42,6 +42,31 @@ class ScorerChangesTest {
     }
 
     @Test
+    void restoreReplacesTheScorersOfAnEarlierRecordButNotAnotherCatalogsActivation() {
+        state = state.toBuilder().setCatalogId(5).build();
+        activateVersion(2, "risk");
+        ClusterState.Builder earlierRecord = state.toBuilder();
+        ClusterState.Builder otherCatalog = state.toBuilder().setCatalogId(6);
+        activateVersion(3, "risk");
+
+        ScorerChanges.restoreScorers(earlierRecord, state);
+        ScorerChanges.restoreScorers(otherCatalog, state);
+
+        assertThat(earlierRecord.getScorerDigest()).isEqualTo(3);
+        assertThat(otherCatalog.getScorerDigest()).isEqualTo(2);
+    }
+
+    @Test
+    void restoreKeepsTheClusterFilesScorersIfTheBackupHadYetToActivateThem() {
+        ClusterState.Builder newCluster = state.toBuilder().setCatalogId(6).setScorerDigest(2);
+        publishVersion(2, "risk");
+
+        ScorerChanges.restoreScorers(newCluster, state);
+
+        assertThat(newCluster.getScorerDigest()).isEqualTo(2);
+    }
+
+    @Test
     void refusesInvalidChanges() {
         assertThatThrownBy(() -> removeVersion(1)).hasMessageContaining("is active");
         assertThatThrownBy(() -> removeVersion(2)).hasMessageContaining("do not keep");
