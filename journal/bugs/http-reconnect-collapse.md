@@ -31,6 +31,19 @@ A second measurement used another generator, and pinned the other nodes to one C
 **Open.** At 20,000, a tenth to over half of the callers still time out instead of getting 429, probably because their new connections cost the CPU that the refusals need. `LoadShedderTest` has the
 expected failure, on a modelled thread without the accept queue.
 
+**Tried for that (N47): refusing queries while connections wait.** The shedder added the oldest wait in the accept queue to its delay, so that the thread's time went to new connections and their refusals.
+Two alternating runs each, with the coordinator on one CPU of a shared machine, gave these queries a second.
+
+| Offered | Build | Answered | 429 | Timed out |
+| --- | --- | --- | --- | --- |
+| 14,000 | Present | 4,298 and 8,774 | 2,365 and 4,603 | 7,280 and 672 |
+| | Changed | 1,237 and 974 | 11,208 and 11,624 | 1,331 and 1,203 |
+| 20,000 | Present | 3,810 and 6,233 | 1,865 and 798 | 13,666 and 12,862 |
+| | Changed | 143 and 0 | 14,639 and 12,232 | 5,349 and 4,824 |
+
+It turns most timeouts into refusals, but answers almost nothing, so it was not kept. Refusals and new connections alone fill the core at these rates, as [the bound](../decisions/http-overload.md#the-bound) predicts.
+No connection was refused in any of these runs, so a tester's lead that a coordinator refused connections under overload did not repeat. The server closes those beyond its limit of 10,000.
+
 **What failed.** The first version also gave the earlier arrival time to the token's rate limiter, which refuses a time that is a second behind another connection's.
 
 **Tests.** `AcceptQueueTest`, and `SocketBacklogTest` on real sockets.

@@ -17,6 +17,11 @@ If no group takes them, the result waits for a slow disk or fails with `cause=de
 | Race the disk and the replicas for the whole result | Not built. A slow disk would double the records of each large result |
 | **One path at a time** | Chosen. Only the file that was being written can be shipped twice, with equal `decision_id`s |
 
-**Tests.** `FileSpoolTest.recordsInAReplicaGroupWhileTheDiskHangs` and the two after it.
+**A first version** never left the direct write once its frames were held for a group that had just failed. An independent tester (a model) showed a screen that timed out after a disk stall of under a second.
+After 200 ms without a confirmation, the result now also starts again in the spool, and the first to finish counts.
+
+**Measured** on real processes, with writes to the spool blocked for 42 s. Before, all 6 screens of 5,000 scans and 9 of 45 small ones timed out. After, all 113 were answered, and the feed had each of their 60,101 records after a SIGKILL.
+
+**Tests.** `FileSpoolTest.recordsInAReplicaGroupWhileTheDiskHangs` and the three after it.
 
 **What remains.** A coordinator whose spool is full and that reaches no replica group has nowhere to record. It is not ready, and the Java client, the gateway and forwarded screens leave it.

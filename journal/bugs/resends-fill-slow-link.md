@@ -18,7 +18,8 @@ receiver closes its window. A large request is now not repeated while its frame 
 
 **Small requests** waited behind the frame (N53). A client now sends frames of over 256 KiB on a second connection, which it opens at the first, and TCP shares the link between the two.
 Splitting frames was the other option: it needs a new wire format and a gate, and the parts would still queue in one socket. The two connections close together, so the client's failover is unchanged.
-The first large request costs a handshake. One that is sent before the first connection is established still uses that. `NettyNetworkTest.clientSendsALargeRequestOnASecondConnectionThatClosesWithTheFirst` shows it.
+With a gateway, 4 MB and a link of 4 Mbit/s whose queue holds 20 packets, 20 of 31 small screens with deadlines of 300 ms timed out before, and 7 of 40 after, on busy cores.
+Those probably lost a packet in the queue that the large request fills. The first large request costs a handshake. One that is sent before the first connection is established still uses that. `NettyNetworkTest.clientSendsALargeRequestOnASecondConnectionThatClosesWithTheFirst` shows it.
 
 A second tester (a model) paused two of four replicas under screens of 7 kB that used 29% of a link. Each is resent on its own timer, so the resends filled the link, and two thirds of the screens failed.
 That predates this fix. Probing with one write for each station would avoid it, and was not tried. `StoreTest` has the expected failure.

@@ -37,7 +37,7 @@ final class BackgroundWrites {
         final boolean mayBypassStall;
         int spooledCount;
 
-        /** Ends the direct write, or the job that has replaced this one after it. */
+        /** Ends the direct write, and any job that repeats this one. */
         Cancellable successor = () -> {};
 
         Job(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure, boolean mayBypassStall) {
@@ -70,20 +70,23 @@ final class BackgroundWrites {
     }
 
     Cancellable addJob(Decisions decisions, Runnable onRecorded, Consumer<Failure> onFailure) {
-        return addJob(new Job(decisions, onRecorded, onFailure, /* mayBypassStall= */ true));
+        var job = new Job(decisions, onRecorded, onFailure, /* mayBypassStall= */ true);
+        addJob(job);
+        return () -> cancelJob(job);
     }
 
-    private Cancellable addJob(Job job) {
+    private void addJob(Job job) {
         jobs.add(job);
         if (isStalled) {
             bypassStalledSpool(job);
         } else {
             writeNextFile();
         }
-        return () -> {
-            jobs.remove(job);
-            job.successor.cancel();
-        };
+    }
+
+    private void cancelJob(Job job) {
+        jobs.remove(job);
+        job.successor.cancel();
     }
 
     /** Returns the time of the records that are being written, or {@link Long#MAX_VALUE}. */
@@ -137,32 +140,42 @@ final class BackgroundWrites {
         action.run();
     }
 
-    /** If no replica group takes the records either, the job starts again and waits for the spool. */
+    /** If the replica groups stall or fail too, the job also starts again in the spool, and the first outcome counts. */
     private void bypassStalledSpool(Job job) {
-        if (job.mayBypassStall && files.getShipper().hasUsableGroup()) {
-            jobs.remove(job);
-            startDirectWrite(
-                    job,
-                    () -> job.successor =
-                            addJob(new Job(job.decisions, job.onRecorded, job.onFailure, /* mayBypassStall= */ false)));
+        if (!job.mayBypassStall || !files.getShipper().hasUsableGroup()) {
+            return;
         }
+        jobs.remove(job);
+        Runnable onRecorded = () -> {
+            job.successor.cancel();
+            job.onRecorded.run();
+        };
+        Consumer<Failure> onFailure = failure -> {
+            job.successor.cancel();
+            job.onFailure.accept(failure);
+        };
+        var repeat = new Job(job.decisions, onRecorded, onFailure, /* mayBypassStall= */ false);
+        DirectWrite write = startDirectWrite(job, onRecorded, () -> addJob(repeat), () -> {});
+        job.successor = () -> {
+            write.cancel();
+            cancelJob(repeat);
+        };
     }
 
     private void bypassFailedSpool(Job job, Exception exception) {
-        startDirectWrite(
-                job,
-                () -> job.onFailure.accept(Failures.create(
-                        ErrorCode.OVERLOADED,
-                        "cause=decision_log: the verdicts cannot be recorded: " + exception.getMessage())));
+        Failure failure = Failures.create(
+                ErrorCode.OVERLOADED, "cause=decision_log: the verdicts cannot be recorded: " + exception.getMessage());
+        job.successor = startDirectWrite(job, job.onRecorded, () -> {}, () -> job.onFailure.accept(failure));
     }
 
-    private void startDirectWrite(Job job, Runnable onUnconfirmed) {
-        job.successor = new DirectWrite(
+    private DirectWrite startDirectWrite(Job job, Runnable onConfirmed, Runnable onStalled, Runnable onUnconfirmed) {
+        return new DirectWrite(
                 loop,
                 files.getShipper(),
                 directEncoder,
                 job.decisions,
                 job.spooledCount,
-                isConfirmed -> (isConfirmed ? job.onRecorded : onUnconfirmed).run());
+                onStalled,
+                isConfirmed -> (isConfirmed ? onConfirmed : onUnconfirmed).run());
     }
 }

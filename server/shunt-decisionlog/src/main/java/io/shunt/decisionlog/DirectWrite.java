@@ -7,6 +7,7 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.execution.result.Decisions;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records a result without the spool, whose disk hangs or is full: its verdicts wait until replica groups have confirmed every
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
  */
 final class DirectWrite implements Shipper.Owner, Cancellable {
     private static final long CONGESTION_POLL_NANOS = MILLISECONDS.toNanos(2);
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
     private static final int MAX_SKIPPED_COUNT_PER_STEP = 4_096;
 
     private final EventLoop loop;
@@ -25,15 +27,23 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
     private int remainingSkipCount;
     private int unconfirmedCount;
     private boolean hasEnded;
+    private @Nullable Runnable onStalled;
+    private Cancellable stallTimer;
 
-    /** The spool has the first {@code spooledCount} records. {@code onOutcome} gets false if no replica group takes the others. */
+    /**
+     * The spool has the first {@code spooledCount} records. {@code onOutcome} gets false if no replica group takes the others.
+     * {@code onStalled} runs at most once: before that, or when confirmations pause.
+     */
     DirectWrite(
             EventLoop loop,
             Shipper shipper,
             FrameEncoder encoder,
             Decisions decisions,
             int spooledCount,
+            Runnable onStalled,
             Consumer<Boolean> onOutcome) {
+        this.onStalled = onStalled;
+        this.stallTimer = loop.schedule(STALL_NANOS, this::reportStall);
         this.loop = loop;
         this.shipper = shipper;
         this.encoder = encoder;
@@ -71,6 +81,11 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
 
     @Override
     public void onConfirmed() {
+        if (hasEnded) {
+            return;
+        }
+        stallTimer.cancel();
+        stallTimer = loop.schedule(STALL_NANOS, this::reportStall);
         if (--unconfirmedCount == 0 && !remainingItems.hasNext()) {
             end(true);
         }
@@ -84,11 +99,23 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
     @Override
     public void cancel() {
         hasEnded = true;
+        stallTimer.cancel();
+    }
+
+    private void reportStall() {
+        Runnable action = onStalled;
+        onStalled = null;
+        if (action != null) {
+            action.run();
+        }
     }
 
     private void end(boolean isConfirmed) {
         if (!hasEnded) {
-            hasEnded = true;
+            cancel();
+            if (!isConfirmed) {
+                reportStall();
+            }
             onOutcome.accept(isConfirmed);
         }
     }

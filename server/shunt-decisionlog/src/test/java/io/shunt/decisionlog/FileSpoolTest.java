@@ -423,6 +423,17 @@ class FileSpoolTest {
     }
 
     @Test
+    void returnsToTheDiskIfTheReplicaGroupFailsDuringItsStall() {
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.crashIntakes(0, 1);
+        cluster.spoolStepNanos = Duration.ofMillis(100).toNanos();
+        Instant startTime = cluster.getTime();
+
+        assertThat(cluster.tryRecord(createScreen(5_000))).isTrue();
+        assertThat(cluster.getTime()).isBefore(startTime.plusSeconds(1));
+    }
+
+    @Test
     void waitsForASlowDiskIfNoReplicaGroupConfirms() {
         cluster.crashIntakes(0, 1, 2, 3);
         cluster.recordScreen("first");
