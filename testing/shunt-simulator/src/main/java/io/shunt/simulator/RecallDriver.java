@@ -15,6 +15,7 @@ import io.shunt.checker.ClientClocks;
 import io.shunt.checker.HistoryChecker;
 import io.shunt.checker.PendingQuery;
 import io.shunt.checker.PendingStore;
+import io.shunt.workload.Role;
 import io.shunt.workload.fault.FaultMark;
 import io.shunt.workload.generator.Query;
 import io.shunt.workload.generator.ScanGenerator;
@@ -24,6 +25,7 @@ import io.shunt.workload.report.ControlHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -94,16 +96,27 @@ final class RecallDriver {
 
     /**
      * Throws unless each job has succeeded, or has failed because scorers were activated. A job that failed with
-     * {@code SCORER_FAILED} must have run during a {@code scorer_error} in {@code faults}, and it is started again.
+     * {@code SCORER_FAILED} must have run while {@code faults} had a {@code scorer_error} on two workers, or on the only
+     * join worker, and it is started again.
      */
     void awaitJobs(List<FaultMark> faults) {
         jobs.forEach(job -> simulation.await(job.exceptionallyCompose(failure ->
                 failure.getCause() instanceof ShuntException refusal && refusal.getCode() == ErrorCode.VERSION_CONFLICT
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure))));
+        long joinWorkerCount = simulation.getCluster().getMachines().stream()
+                .filter(machine -> EnumSet.of(Role.RULE, Role.MIXED)
+                        .contains(machine.getNode().role()))
+                .count();
         for (ScorerFailure failure : scorerFailures) {
-            if (faults.stream().noneMatch(failure::isExplainedBy)) {
-                throw new AssertionError("no scorer_error fault explains " + failure);
+            List<String> faultyNodeIds = faults.stream()
+                    .filter(failure::isExplainedBy)
+                    .flatMap(fault -> fault.nodes().stream())
+                    .distinct()
+                    .toList();
+            if (faultyNodeIds.size() < Math.min(2, joinWorkerCount)) {
+                throw new AssertionError(
+                        "a scorer_error on nodes=%s does not explain %s".formatted(faultyNodeIds, failure));
             }
         }
     }
