@@ -72,6 +72,37 @@ Screens took 15 and 62 ms at p50 and p99, and sweeps 55 and 127. It missed 0.002
 | 90 to 135 | The zone returns | 11,936 |
 | 135 to 140 | Not identified | 13,348 |
 
+7d375069 failed 1,153,561 queries of that workload, and 1657b10e 94,984.
+
+## Other runs
+
+The reports of the runs in this section were not kept, so only these totals remain. Each is one run or one pair, unless stated.
+
+| Workload | 7d375069 | 1657b10e |
+| --- | --- | --- |
+| The brief's load on the fleet, with 150 coordinators of half a core | Not run | 0.048% of the screens and 0.13% of the sweeps missed |
+| `coordinators-killed`, three pairs on one machine: screens and sweeps missed at the kill | 1,501 to 3,146; 30 to 83 | 1,080 to 1,747; **160 to 169** |
+| The same, at the return | Over 3,000 | None |
+| `rack-stampede`: screens missed | 2 | **51** |
+| `stalling-machines`: screens and sweeps missed | 4,793; 151 | **6,331; 808** |
+| `screens-only`: p99 | 27 ms | **66 ms** |
+
+25306b88 repeated the last three on an idle machine of 32 cores, with `cgroup` limits, alternating with 7d375069. Its third run was cut off.
+
+| Workload | Seed | 7d375069 | 25306b88 |
+| --- | --- | --- | --- |
+| `rack-stampede --reuse off`: screens and sweeps missed | 931 | 0; 33 | **21; 60** |
+| | 932 | 4; 0 | **8; 1** |
+| | 933 | 2,910; 234, with 144 s stolen | |
+| `stalling-machines`: the same | 931 | 5,585; 182 | 2,849; **255** |
+| | 932 | 3,431; 125 | 21,052; 3,109, with 117 s stolen |
+| | 933 | 35,499; 1,341, with 144 s stolen | |
+| `screens-only`: screens missed, p99 | 931 | 0, 38 ms | 0, **53 ms** |
+| | 932 | 0, 44 ms | **94, 116 ms** |
+| | 933 | 0, 32 ms | |
+
+So `rack-stampede` and `screens-only` were worse in all three pairs. `stalling-machines` follows the stolen time more than the commit.
+
 ## What stands in the way
 
 Each change's gain by itself is in its own entry, mostly simulated: [batches](spare-time-batching.md), [pins](direct-pins.md), [reads](sweep-latency.md), [parts](late-parts.md), [hedges](hedge-admission.md), [overload](screens-first.md), [bursts](return-bursts.md), [time slices](time-slices.md) and [messages](message-cost.md).
