@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shunt.client.WireClient;
 import io.shunt.node.config.DirectoryTrees;
+import io.shunt.node.fault.FaultSettings;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,12 +66,13 @@ final class AgingRun {
         simulation.getFeed().start();
         var retention = new RetentionChurn(simulation, workload.createRandom("retention", 0));
         var scans = new LateScanDriver(simulation, workload.createRandom("late scans", 0));
-        List<Node> removedNodes = new ArrayList<>(scheduleDecommission(cluster, workload));
+        List<Node> removedNodes = new ArrayList<>(scheduleDecommissions(cluster, workload));
 
         simulation.runFaults(
                 new UnreliableCluster(cluster, workload), SECONDS.toNanos(AgingWorkload.FAULT_PHASE_SECONDS));
         scans.stop();
         retention.stop();
+        skewClock(cluster, workload);
         simulation.finishLoad();
 
         List<String> failures = new ArrayList<>(awaitFullGroups(simulation, removedNodes));
@@ -89,20 +92,32 @@ final class AgingRun {
         return new RandomFaultRun(workload.seed(), scenario, failures, List.of(), totals, null);
     }
 
-    /** Returns the intake node that an operator will decommission during the faults, if any. */
-    private static List<Node> scheduleDecommission(SimulatedCluster cluster, Workload workload) {
+    /** Returns the intake nodes that an operator will decommission during the faults. */
+    private static List<Node> scheduleDecommissions(SimulatedCluster cluster, Workload workload) {
         RandomGenerator random = workload.createRandom("decommission", 0);
-        if (random.nextBoolean()) {
-            return List.of();
-        }
-        List<Node> nodes = workload.cluster().getNodes(Role.INTAKE);
-        Node node = nodes.get(random.nextInt(nodes.size()));
+        List<Node> nodes = new ArrayList<>(workload.cluster().getNodes(Role.INTAKE));
+        Collections.shuffle(nodes, random);
+        int spareCount = nodes.size() - REPLICA_COUNT - AgingWorkload.MAX_DEAD_COUNT;
+        List<Node> decommissionedNodes = nodes.subList(0, random.nextInt(spareCount + 1));
         SimulatedCluster.Client client = cluster.startClient();
+        double startS = AgingWorkload.drawRepairStartS(workload.seed());
         client.loop()
                 .schedule(
-                        random.nextLong(SECONDS.toNanos(AgingWorkload.FAULT_PHASE_SECONDS)),
-                        () -> requestDecommission(client, node));
-        return List.of(node);
+                        (long) (startS * 1e9) + workload.warmupNanos(),
+                        () -> decommissionedNodes.forEach(node -> requestDecommission(client, node)));
+        return decommissionedNodes;
+    }
+
+    /** In some runs, gives one coordinator a wrong clock for the rest of the run, which must stop no record. */
+    private static void skewClock(SimulatedCluster cluster, Workload workload) {
+        RandomGenerator random = workload.createRandom("lasting clock skew", 0);
+        if (random.nextInt(4) == 0) {
+            cluster.applySettings(
+                    workload.cluster().getNodes(Role.COORDINATOR).getFirst(),
+                    FaultSettings.builder()
+                            .clockOffsetMillis(random.nextLong(-20_000_000, 20_000_000))
+                            .build());
+        }
     }
 
     /** Repeats the request until it is acknowledged. */

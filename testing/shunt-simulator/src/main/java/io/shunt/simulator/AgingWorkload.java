@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 /** Draws the cluster, the background load, the faults and the file thresholds of an {@link AgingRun}. */
 final class AgingWorkload {
     static final int FAULT_PHASE_SECONDS = 45;
+    static final int MAX_DEAD_COUNT = 2;
 
     private static final String INTAKE_NODE = "{\"role\": \"intake\", \"count\": 1}";
 
@@ -21,11 +22,16 @@ final class AgingWorkload {
     /** Returns the content of a workload file. */
     static String drawJson(long seed) {
         SplittableRandom random = Seeds.createRandom(seed, "aging workload", 0);
+        int deadCount = random.nextInt(MAX_DEAD_COUNT + 1);
+        // A restarted node cannot rule out that its disk is old, so it waits forever if two of its peers are dead.
         List<String> faults = new ArrayList<>();
         for (int count = random.nextInt(1, 14); count > 0; count--) {
-            faults.add(drawEpisodes(random, drawEffect(random), drawSelector(random)));
+            faults.add(drawEpisodes(
+                    random,
+                    drawEffect(random, /* allowsRestarts= */ deadCount < MAX_DEAD_COUNT),
+                    drawSelector(random)));
         }
-        // The promises hold beside one wrong clock, and beside one dead node in addition to one bad disk.
+        // The promises hold beside one wrong clock.
         if (random.nextInt(3) == 0) {
             faults.add(String.format(
                     Locale.ROOT,
@@ -35,12 +41,18 @@ final class AgingWorkload {
                     choose(random, "intake", "coordinator", "catalog"),
                     random.nextDouble(FAULT_PHASE_SECONDS)));
         }
+        // Slow disks prolong the copies, so that nodes die during them.
+        double repairStartS = drawRepairStartS(seed);
         if (random.nextBoolean()) {
+            faults.add(String.format(Locale.ROOT, """
+                    {"kind": "slow_disk", "delay_ms": 400, "target": {"role": "intake"}, "at_s": %.3f, "for_s": 10}""", repairStartS));
+        }
+        for (int index = 0; index < deadCount; index++) {
             faults.add(String.format(
                     Locale.ROOT,
                     "{\"kind\": \"kill\", \"target\": %s, \"at_s\": %.3f}",
                     INTAKE_NODE,
-                    random.nextDouble(FAULT_PHASE_SECONDS)));
+                    repairStartS + random.nextDouble(choose(random, 3, 10))));
         }
         return String.format(
                 Locale.ROOT,
@@ -56,12 +68,17 @@ final class AgingWorkload {
                  "faults": [%s]}
                 """,
                 seed,
-                FAULT_PHASE_SECONDS,
-                random.nextInt(6, 9),
+                FAULT_PHASE_SECONDS + 10,
+                random.nextInt(6, 10),
                 random.nextInt(2, 4),
                 random.nextInt(1, 5),
                 choose(random, 3, 6),
                 String.join(",\n  ", faults));
+    }
+
+    /** Returns the time of the decommissions, which the deaths follow closely. */
+    static double drawRepairStartS(long seed) {
+        return Seeds.createRandom(seed, "repair start", 0).nextDouble(FAULT_PHASE_SECONDS - 10);
     }
 
     static FileThresholds drawThresholds(long seed) {
@@ -76,12 +93,12 @@ final class AgingWorkload {
                 Duration.ofMillis(choose(random, 100, 2_000)));
     }
 
-    private static String drawEffect(SplittableRandom random) {
-        return switch (random.nextInt(8)) {
+    private static String drawEffect(SplittableRandom random, boolean allowsRestarts) {
+        return switch (random.nextInt(allowsRestarts ? 8 : 4)) {
             case 0, 1 -> "\"kind\": \"pause\"";
             case 2 -> "\"kind\": \"partition\", \"one_way\": " + random.nextBoolean();
             case 3 -> "\"kind\": \"slow_disk\", \"delay_ms\": [0, 2000]";
-            case 4 ->
+            case 7 ->
                 "\"kind\": \"kill\", \"disk\": " + choose(random, "\"empty\"", "\"old\", \"disk_age_s\": [0, 20]");
             default -> "\"kind\": \"kill\", \"disk\": \"keep\"";
         };

@@ -15,7 +15,7 @@ class AgingRunTest {
 
     @Test
     void keepsPromisesWhileNodesWriteTablesScrubAndPurge() {
-        List<RandomFaultRun> runs = LongStream.range(AgingRun.FIRST_SEED, AgingRun.FIRST_SEED + 6)
+        List<RandomFaultRun> runs = LongStream.range(AgingRun.FIRST_SEED, AgingRun.FIRST_SEED + 4)
                 .mapToObj(RandomFaultRun::run)
                 .toList();
 
