@@ -369,6 +369,16 @@ class MatchingVersion6Test {
         assertThat(matches.getFirst()).contains("rule");
     }
 
+    /** A space between two single letters is soft, so the item is one word. */
+    @Test
+    void matchesAMiddleNameBetweenTwoApostrophizedNames() {
+        List<Rule> rules = List.of(createRule("rule", "fuzzy", "Ra'd O'Brien"));
+        List<List<String>> matches =
+                findMatches(rules, MatchingVersion.V6, List.of(createScanWith("fuzzy", "Ra'd Peter O'Brien")));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+    }
+
     /** Most national digits end in 0, so such a group is not read as a heading. */
     @Test
     void matchesASecondHeadingThatEndsInZero() {
