@@ -13,3 +13,7 @@ That coordinator now forwards a write that it refuses for its times, and so asks
 `ScreenForwarderTest.asksOtherCoordinatorsBeforeItRefusesTheTimesOfAWrite` shows it.
 
 **Test.** `ResendRefusalTest.newClientTakesNoSingleCoordinatorsWordForATime`. `StoreTest` now expects three refusals of a time instead of one, with the same outcomes.
+
+**Which refusal is reported.** A store reported its last refusal, which could have the range of a clock that is ahead. An independent tester (a model) showed that a caller who follows the manual then drops current scans.
+Every refusal of a time now has its coordinator's clock, and the store reports the median, or the earlier of two. With two coordinators of which one is behind, the caller keeps an expired scan until that clock is corrected.
+`ResendRefusalTest.storeNeverReportsTheRangeOfTheClockThatIsAhead` shows it.

@@ -10,6 +10,8 @@ import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Request;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +46,9 @@ final class StoreCall extends RoutedCall<Void> {
 
     /** A seed's address can be another name of any member, so its refusal only excludes it. */
     private final Set<String> refusingSeedIds = new HashSet<>();
+
+    /** The refusals of a plain store's times, by ascending clock. */
+    private final List<Failure> timeRefusals = new ArrayList<>(0);
 
     private Kind kind = Kind.STORE;
     private int refusalCount;
@@ -158,7 +163,7 @@ final class StoreCall extends RoutedCall<Void> {
         refusalCount++;
         decidingRefusal = kind == Kind.RESEND && decidingRefusal != null && !isPermanent(decidingRefusal)
                 ? decidingRefusal
-                : failure;
+                : selectReportedRefusal(failure);
         if (!needsFurtherRefusal(failure)) {
             endWithRefusal(decidingRefusal);
             return;
@@ -194,6 +199,19 @@ final class StoreCall extends RoutedCall<Void> {
                     case DISCONNECTED -> isMinimumOpen && continuesScreen();
                     default -> isMinimumOpen;
                 });
+    }
+
+    /**
+     * The caller of a plain store drops the scans before the range in the refusal, which one clock that is ahead must not decide.
+     * So it gets the refusal with the median clock, or the earlier of two.
+     */
+    private Failure selectReportedRefusal(Failure refusal) {
+        if (kind != Kind.STORE || Failures.decodeCode(refusal) != ErrorCode.OUTSIDE_RETENTION) {
+            return refusal;
+        }
+        timeRefusals.add(refusal);
+        timeRefusals.sort(Comparator.comparingLong(Failure::getWallTimeMillis));
+        return timeRefusals.get((timeRefusals.size() - 1) / 2);
     }
 
     private void endWithRefusal(Failure refusal) {

@@ -14,6 +14,7 @@ import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.ClientMessage;
 import io.shunt.protocol.wire.Envelope;
+import io.shunt.protocol.wire.Failure;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.testkit.SimulatedNode;
@@ -136,6 +137,24 @@ class ResendRefusalTest {
         assertThat(cluster.waitFor(future)).isLessThan(1_500);
         // The paused coordinator has the request, and may store its scans when it resumes.
         assertThat(getErrorCode(future)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void storeNeverReportsTheRangeOfTheClockThatIsAhead(int wrongIndex) {
+        for (int index = 0; index < 2; index++) {
+            Failure refusal =
+                    Failures.create(ErrorCode.OUTSIDE_RETENTION, index == wrongIndex ? "ahead" : "correct").toBuilder()
+                            .setWallTimeMillis(index == wrongIndex ? 7_201_000 : 1_000)
+                            .build();
+            cluster.get(index).handler =
+                    exchange -> exchange.respond(Response.newBuilder().setFailure(refusal));
+        }
+
+        var future = cluster.client.store(List.of(TestCluster.createScan(0)), TIMEOUT);
+        cluster.waitFor(future);
+
+        assertThat(future.exceptionNow()).hasMessage("correct");
     }
 
     @Test

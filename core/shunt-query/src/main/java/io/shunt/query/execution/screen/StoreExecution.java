@@ -202,10 +202,10 @@ public final class StoreExecution {
     private void end(@Nullable Failure failure) {
         memory.release();
         queueEntry.cancel();
-        if (failure != null && isResend() && isOutsideRetention(failure)) {
+        if (failure != null && isOutsideRetention(failure)) {
             request.respond(Response.newBuilder()
                     .setFailure(failure.toBuilder()
-                            .setIsTemporary(failure.getIsTemporary() || hasFutureScan())
+                            .setIsTemporary(isResend() && (failure.getIsTemporary() || hasFutureScan()))
                             .setWallTimeMillis(loop.wallTimeMillis())));
             return;
         }
