@@ -13,6 +13,7 @@ public final class ThreadProcessor extends RealThreadOperations implements Proce
     /** Below a full slice, so the pool takes over as soon as there is a backlog. */
     public static final long MAX_INLINE_CPU_NANOS = MICROSECONDS.toNanos(2_000);
 
+    private final ProcStat procStat = new ProcStat();
     private final ThreadThrottle throttle = new ThreadThrottle();
     private final Executor isolatedPool = Executors.newCachedThreadPool(task -> new SuspendableThread(task, "scorer"));
     private final EventLoop loop;
@@ -40,7 +41,7 @@ public final class ThreadProcessor extends RealThreadOperations implements Proce
 
     @Override
     public MachineTime readMachineTime() {
-        return ProcStat.readMachineTime();
+        return procStat.readMachineTime();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.shunt.worker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.protocol.runtime.Processor.MachineTime;
@@ -21,7 +22,7 @@ class ProcStatTest {
                 intr 5 0 0
                 """;
 
-        assertThat(ProcStat.parseMachineTime(status.lines(), stat.lines()))
+        assertThat(ProcStat.parseMachineTime(ProcStat.parseAffinity(status.lines()), stat.getBytes(US_ASCII)))
                 .isEqualTo(new MachineTime(2, 400_000_000L, 2_000_000_000L));
     }
 }
