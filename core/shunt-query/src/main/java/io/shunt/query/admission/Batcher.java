@@ -31,9 +31,6 @@ public final class Batcher {
     /** At an interval of this multiple of the time by which joins are slower than writes, two thirds of the writes still end first. */
     private static final double WRITE_SLACK_RATIO = 1.5;
 
-    /** At the join workers' CPU limits, writes are at least this share of the join latency apart, because intake nodes must score instead. */
-    private static final double CPU_LIMITED_WRITE_INTERVAL_SHARE = 0.8;
-
     private final SchedulerConfig config;
     private final CostModel model;
     private final LoadMeter loadMeter;
@@ -144,10 +141,7 @@ public final class Batcher {
     /** Like {@link #scheduleWrite}, for scans that are also being joined. */
     public ScheduledWrite scheduleScreenWrite(long timeoutNanos, long nowNanos) {
         long writeNanos = writeLatency.getMedianNanos();
-        long joinNanos = joinLatency.getMedianNanos();
-        long slackNanos = (long) Math.max(
-                WRITE_SLACK_RATIO * (joinNanos - writeNanos),
-                model.isJoinPoolCpuLimited() ? CPU_LIMITED_WRITE_INTERVAL_SHARE * joinNanos : 0);
+        long slackNanos = (long) (WRITE_SLACK_RATIO * (joinLatency.getMedianNanos() - writeNanos));
         long minIntervalNanos = isPaced() ? Math.max(writeNanos / CONCURRENT_WRITE_COUNT, slackNanos) : 0;
         nextWrite.setSendNanos(writeTimer.addQuery(
                 Math.max(getIntervalNanos(), minIntervalNanos),

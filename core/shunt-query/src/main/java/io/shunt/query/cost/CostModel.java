@@ -311,12 +311,7 @@ public final class CostModel implements ScorerCosts {
 
     /** Returns the contention of {@code pool}, or 0 if the join workers' own CPU limits are the tighter bound. */
     private double getBindingContention(NodePool pool) {
-        return isJoinPoolCpuLimited() ? 0 : pool.getContention();
-    }
-
-    /** Returns whether rows take nearly all that the join workers' CPU limits allow, so that one paused worker starts a backlog. */
-    public boolean isJoinPoolCpuLimited() {
-        return joinPool.getCpuShare() >= MAX_UNLIMITED_CPU_SHARE;
+        return joinPool.getCpuShare() < MAX_UNLIMITED_CPU_SHARE ? pool.getContention() : 0;
     }
 
     /** Returns whether at least half of the usable join workers hold newer versions only, after an eviction or a restart. */
@@ -368,12 +363,9 @@ public final class CostModel implements ScorerCosts {
 
     /**
      * Returns the price by which a plan chooses between pools. A batch waits only if each worker of its sample is busy, or
-     * each core of the chosen worker's machine. Near the join workers' CPU limits their queues rise together, so that choice gains nothing.
+     * each core of the chosen worker's machine.
      */
     double computePlacementPrice(NodePool pool, double utilization) {
-        if (isJoinPoolCpuLimited()) {
-            return computePrice(utilization);
-        }
         return computePrice(Math.max(
                 StrictMath.pow(
                         utilization, Math.min(config.sampleSize, pool.getNodes().size())),
