@@ -49,7 +49,10 @@ public final class FeedHorizon {
     public long getClockNanos() {
         long elapsedNanos = loop.nanoTime() - clockReadNanos;
         clockReadNanos += elapsedNanos;
-        clockNanos = Math.max(clockNanos + elapsedNanos - elapsedNanos / 10, getNanos() + CLOCK_MARGIN_NANOS);
+        // Beyond the lead every row and fence is refused, so the clock waits there for the wall clock.
+        long maxNanos = Math.max(clockNanos, getPresentNanos() + MAX_LEAD_NANOS - CLOCK_MARGIN_NANOS);
+        long advancedNanos = Math.min(clockNanos + elapsedNanos - elapsedNanos / 10, maxNanos);
+        clockNanos = Math.max(advancedNanos, getNanos() + CLOCK_MARGIN_NANOS);
         return clockNanos;
     }
 
