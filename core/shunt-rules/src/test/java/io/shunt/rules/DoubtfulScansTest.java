@@ -156,6 +156,13 @@ class DoubtfulScansTest {
         assertThat(matches(field, item, text)).isFalse();
     }
 
+    /** Both fields have over 16 letters, so only their lengths of 19 and 20 characters decide. */
+    @ParameterizedTest
+    @CsvSource({"Quorvane Metal Tool, false", "Quorvane Metal Tools, true"})
+    void matchesANameCutAtAWordBoundaryFrom20Characters(String text, boolean isExpected) {
+        assertThat(matches(RuleField.PARTY, text + " Manufacturing", text)).isEqualTo(isExpected);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"windows-1252", "windows-1251", "ISO-8859-1", "IBM437", "IBM850", "x-MacRoman"})
     void matchesMisdecodedUtf8(String charsetName) {

@@ -127,6 +127,7 @@ class MatchingVersion6Test {
             fuzzy | John Wang | Jon Wang
             tokens | Osvin Tarvelli | =?utf-8?q?Osvin_P=2E_Tarvelli?=
             tokens | Quorvane Precision Metals Works | Quorvane Precision Metals
+            tokens | Quorvane Metal Tools Works | Quorvane Metal Tools
             tokens | Velmatek, Quorvane | OOO Velmatek
             tokens | Velmatek, Quorvane, Brindle Metals | Brindle Metals Ltd
             tokens | VELMATEK; Quorvane | Quorvane Ltd
@@ -159,6 +160,7 @@ class MatchingVersion6Test {
             missing | un_number | Class 9, UN3480
             tokens | MS General Trading | Norte General Trading
             tokens | Quorvane Metals Works | Quorvane Metals
+            tokens | Quorvane Metal Tool Works | Quorvane Metal Tool
             tokens | TARVELLI, Osvin | Osvin
             tokens | Velmatek, Quorvane | Quorvane Metals
             tokens | Osvin Tarvelli, Director | Director
@@ -385,6 +387,41 @@ class MatchingVersion6Test {
         List<Rule> rules = List.of(createRule("rule", "hs_prefix", "2910"));
         List<List<String>> matches =
                 findMatches(rules, MatchingVersion.V6, List.of(createScanWith("hs_prefix", "8708 2910")));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+    }
+
+    /** Joined forms are separated before the field is repaired or folded. An item with the same legal form matches. */
+    @ParameterizedTest
+    @CsvSource({"Mörvik, M?rvikLtd", "Mörvik, MÃ¶rvikLtd", "Velmatek, VelmatekGm\u00adbH", "Velmatek, ＶｅｌｍａｔｅｋＧｍｂＨ"})
+    void matchesADamagedNameThatIsJoinedToALegalForm(String item, String text) {
+        assertKnownFalseClear(item, text);
+    }
+
+    @Test
+    void matchesANameThatIsCutTo19Characters() {
+        assertKnownFalseClear("Quorvane Metal Tools Works", "Quorvane Metal Tool");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"华为技术", "ベルマ商事", "이영희"})
+    void matchesANameWhoseBig5DecoderReplacedTwoBytesOfACharacter(String name) {
+        assertKnownFalseClear(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
+    }
+
+    /** The item and the field are both read without their initial. */
+    @Test
+    void clearsAWholeNameWithAnotherInitial() {
+        List<Rule> rules = List.of(createRule("rule", "whole_name", "Vitamin C Labs"));
+        List<List<String>> matches =
+                findMatches(rules, MatchingVersion.V6, List.of(createScanWith("whole_name", "Vitamin D Labs")));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).isEmpty());
+    }
+
+    private static void assertKnownFalseClear(String item, String text) {
+        List<Rule> rules = List.of(createRule("rule", "tokens", item));
+        List<List<String>> matches = findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", text)));
 
         KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
     }

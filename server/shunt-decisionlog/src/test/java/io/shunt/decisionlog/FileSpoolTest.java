@@ -8,10 +8,13 @@ import io.shunt.api.Decision;
 import io.shunt.api.DecisionFeedRequest;
 import io.shunt.api.DecisionHistory;
 import io.shunt.api.DecisionPage;
+import io.shunt.api.ErrorCode;
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.Scan;
+import io.shunt.api.ShuntException;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.decisionlog.spool.SpoolDirectory;
+import io.shunt.protocol.codec.Failures;
 import io.shunt.query.execution.result.Decisions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -388,6 +391,54 @@ class FileSpoolTest {
         assertThat(cluster.log.isOverloaded()).isFalse();
         assertThat(cluster.tryRecord(createScreen(10_000))).isTrue();
         assertThat(cluster.readFeed(null).decisions()).hasSize(16_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spool", "groups"})
+    void refusesAResultWhileTheSpoolAndAllGroupsFailAndRecordsOnceEitherRecovers(String recoveredStore)
+            throws IOException {
+        cluster.crashIntakes(0, 1, 2, 3);
+        // The failed shipments of this record mark every group as unusable.
+        cluster.recordScreen("before");
+        cluster.runFor(Duration.ofSeconds(3));
+        Path spool = dataDirectory.resolve(SpoolDirectory.NAME);
+        Path movedSpool = Files.move(spool, dataDirectory.resolve("moved"));
+        Files.createFile(spool);
+        var refusal = new CompletableFuture<ShuntException>();
+
+        assertThat(cluster.log.tryRecordNow(createScreen(10_000))).isFalse();
+        cluster.log.recordInBackground(
+                createScreen(10_000),
+                () -> refusal.completeExceptionally(new AssertionError("onRecorded ran without a spool or a group")),
+                failure -> refusal.complete(Failures.toException(failure)));
+
+        assertThat(cluster.await(refusal).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refusal.join()).hasMessageContaining("cause=decision_log");
+
+        if (recoveredStore.equals("spool")) {
+            Files.delete(spool);
+            Files.move(movedSpool, spool);
+        } else {
+            cluster.restartIntakes(0, 1, 2, 3);
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+        List<Scan> scans = IntStream.range(0, 10_000)
+                .mapToObj(index -> cluster.createScan(0, "after" + index))
+                .toList();
+
+        assertThat(cluster.tryRecord(cluster.createDecisions(Decisions.QueryType.SCREEN, scans, Match.CLEAR)))
+                .isTrue();
+        if (recoveredStore.equals("spool")) {
+            cluster.restartIntakes(0, 1, 2, 3);
+        }
+        DecisionPage feed = cluster.readFeed(null);
+        assertThat(listParcels(feed.decisions())).contains("before");
+        assertThat(listParcels(feed.decisions()).stream()
+                        .filter(parcel -> parcel.startsWith("after"))
+                        .distinct()
+                        .count())
+                .isEqualTo(scans.size());
+        assertThat(feed.gaps()).isEmpty();
     }
 
     /** After 28 s no mapped file is left. The crash loses the disk too, so only the replica group can have the records. */
