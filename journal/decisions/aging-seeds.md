@@ -23,7 +23,7 @@ The same driver was applied to 0.5.0, with fixed low thresholds.
 | 0.5.0 | 200 | 2 | 3 | 6 |
 | 0.6.0 | 300 | 0 | 0 | 0 |
 
-The six were not traced. Some may be [the expiry gap](../bugs/expiry-gap-starts-after-delayed-record.md), which an earlier draw of these seeds found in 0.6.0.
+Four of the six also fail on 0.6.0 with the fix of [the expiry gap](../bugs/expiry-gap-starts-after-delayed-record.md) undone, which these seeds found. The other two, 400000040 and 400000113, were not traced.
 No seed showed scans that vanish from an answer of 0.5.0, and the load is too light to starve a reader.
 
 ## Wrong guesses

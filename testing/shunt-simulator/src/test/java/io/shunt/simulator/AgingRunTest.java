@@ -10,7 +10,7 @@ class AgingRunTest {
     /** See journal/bugs/expiry-gap-starts-after-delayed-record.md. */
     @Test
     void expiryGapCoversARecordThatWaitedInItsSpool() {
-        assertThat(RandomFaultRun.run(400_000_040).failures()).isEmpty();
+        assertThat(RandomFaultRun.run(400_000_012).failures()).isEmpty();
     }
 
     @Test
