@@ -12,3 +12,16 @@ A replica without a known loss does not inherit the premature part, by the rule 
 **Test.** `RetentionBoundTest.restartedPeersKeepTheRowsThatAFullDiskHasPurgedAndItCopiesThemAgain`.
 
 **Cost.** If W replicas purge in that way, or a station has only one, all sweeps of the group are refused until `accept-loss`, instead of those of the purged range.
+
+## Two full disks
+
+**Found by** an independent tester (a model), on real processes, after the fix above.
+
+**How it showed.** With quorums 3,2,2, two members purged in that way. Once they had space, all three were ready with 100, 0 and 0 rows. Sweeps got `OUTSIDE_RETENTION`, and nothing reported that one copy remained.
+
+**Cause.** The first node recovered before the second had recorded its loss, so it trusted that peer and inherited its premature watermark. The second then inherited it back.
+
+**Fix.** A recovering replica that has lost rows counts a peer as suspect if that peer's watermark has missed an increase. The receiver decides, because the peer may not know the new retention yet.
+Both nodes stay unready and name `accept-loss`, which keeps the scans of the third. They cannot recover by themselves, because the third may have missed a store.
+
+**Test.** `RetentionBoundTest.twoFullDisksThatMissedAnIncreaseStayUnreadyUntilTheLossIsAccepted`. The fix was not run on real processes.

@@ -497,8 +497,10 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
                                 merge.getPeerWatermark().getSecond()));
         boolean isDurable = !store.writer.hasUnwrittenRowsToRead();
         boolean isFromServingPeer = isUsable && merge.wasPeerReady() && isDurable;
+        boolean isPeerSuspect = merge.wasPeerSuspect()
+                || (state == ReplicaState.RECOVERING && loss.isSecondBadDisk(merge.getPeerWatermark()));
         if (isUsable && merge.scope.purpose() != Merge.Purpose.COPY) {
-            recovery.recordMerge(merge);
+            recovery.recordMerge(merge, isPeerSuspect);
             if (!merge.wasPeerSuspect()) {
                 incarnations.rollbacks.recordMerge(merge.peerId, isDurable);
             }
@@ -506,8 +508,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         if (isFromServingPeer && handoff.recordMerge(merge.peerId, merge.getPeerWatermark())) {
             exchangeStatus();
         }
-        boolean isProgress =
-                !merge.wasPeerSuspect() && (state == ReplicaState.RECOVERING ? isUsable : isFromServingPeer);
+        boolean isProgress = !isPeerSuspect && (state == ReplicaState.RECOVERING ? isUsable : isFromServingPeer);
         if (isProgress && copy != null && isCopying() && state != ReplicaState.RECOVERING) {
             isProgress = copy.recordMerge(merge);
         }

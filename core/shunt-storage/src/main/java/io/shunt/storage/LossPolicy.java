@@ -31,6 +31,11 @@ final class LossPolicy {
         return store.state.hasLostRows(groupId) || store.findDamagedFile() != null;
     }
 
+    /** Returns whether this replica has lost rows, and {@code peerWatermark} shows a purge that has missed an increase. */
+    boolean isSecondBadDisk(Watermark peerWatermark) {
+        return hasLostRows() && !isLossAccepted() && store.purgePolicy.hasMissedIncrease(peerWatermark.getSecond());
+    }
+
     /** Clears the durable record of a loss, if there is one and the recovered rows are on the disk. */
     boolean tryClearLoss() {
         boolean canClear = store.state.hasLostRows(groupId) && !store.writer.hasUnwrittenRowsToRead();

@@ -85,12 +85,12 @@ final class Recovery {
                 .allMatch(peers -> peers.countPeers(intactPeerIds::contains) >= peers.intersectingCount());
     }
 
-    void recordMerge(Merge merge) {
+    void recordMerge(Merge merge, boolean isPeerSuspect) {
         watermarkByMergedPeerId.put(merge.peerId, merge.getPeerWatermark());
         if (merge.wasPeerReady()) {
             mergedReadyPeerIds.add(merge.peerId);
         }
-        setMembership(mergedSuspectPeerIds, merge.peerId, merge.wasPeerSuspect());
+        setMembership(mergedSuspectPeerIds, merge.peerId, isPeerSuspect);
     }
 
     private static void setMembership(Set<String> peerIds, String peerId, boolean isIncluded) {

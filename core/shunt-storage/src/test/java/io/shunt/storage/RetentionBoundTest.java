@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanRange;
 import io.shunt.storage.disk.MemoryDisk;
 import io.shunt.storage.store.Segment;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -115,6 +116,45 @@ class RetentionBoundTest {
         TestCluster.Listing listing = cluster.readUnexpiredRows(0);
         assertThat(listing.status).isEqualTo(COMPLETE);
         assertThat(listing.keys).hasSameElementsAs(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFullDisksThatMissedAnIncreaseStayUnreadyUntilTheLossIsAccepted(boolean hasPeerStaleRetention)
+            throws IOException {
+        // The increase ends only if half of the nodes report, so node 3 stays as a spare.
+        changeMembers(2, 0, 1, 2);
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        cluster.runFor(Duration.ofSeconds(1));
+        for (int index = 0; index < 2; index++) {
+            MemoryDisk disk = cluster.get(index).disk;
+            disk.setCapacity(disk.getUsedBytes());
+            cluster.nodeIdsWithoutCatalog.add(TestCluster.getId(index));
+        }
+        cluster.increaseRetention(LONG_RETENTION);
+        cluster.runFor(RETENTION.plusSeconds(30));
+
+        for (int index = 0; index < 2; index++) {
+            if (!hasPeerStaleRetention) {
+                reconnectCatalog();
+            }
+            cluster.nodeIdsWithoutCatalog.remove(TestCluster.getId(index));
+            cluster.announceTopology();
+            cluster.get(index).disk.setCapacity(Long.MAX_VALUE);
+            cluster.runFor(Duration.ofSeconds(10));
+        }
+
+        for (int index = 0; index < 2; index++) {
+            assertThat(cluster.get(index).isReady()).isFalse();
+            assertThat(cluster.get(index).replica.getUnreadyReason()).contains("scans/accept-loss");
+        }
+        for (int index = 0; index < 2; index++) {
+            cluster.get(index).disk.write("accept-loss", 0, new byte[0]);
+            restartInTurn(index);
+        }
+        for (int index = 0; index < 3; index++) {
+            assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(keys);
+        }
     }
 
     @Test
