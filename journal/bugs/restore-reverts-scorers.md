@@ -13,6 +13,13 @@ Storing the packages in the backup was rejected, because the catalog does not ha
 A tester (a model) of that fix found two faults. An activation in an old witness record counted as the operator's choice, so older scorers stayed; a backup now always replaces an earlier record of its own catalog.
 And a file whose scorers the backup had published, but not yet activated, counted as outdated; only a version that has been active does now.
 
-**Tests.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`, and two tests of a restore in `ScorerChangesTest`.
+Two more faults remained. The restore silently kept the current scorers if their names differed from the backup's other than at the end, because it shared that check with an operator's activation.
+It now activates the backup's whatever their names: the catalog has no active rule version whose scores could change their index.
+A refusal was rejected, because it had no way back: a catalog that lacks its versions refuses to remove a scorer.
+And the rules' scorers were checked against the names before the restore, which refused a backup with an appended scorer. They are now checked against the names after it, and again at the last page, in case of an activation in between.
+An activation between a recovery from older records and the restore cannot be told from those records, so the backup replaces it too.
+
+**Tests.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`, its two tests of an appended scorer, and three tests of a restore in `ScorerChangesTest`.
+`refusesAMissingScorerAtTheFirstPage` now activates other scorers in the target first, because its backup is otherwise restored.
 
 **Cost.** After such a restore, queries that need a score wait for the operator.

@@ -33,6 +33,10 @@ public final class ScorerChanges {
     /** The workers keep the version that it replaces, so that it can be activated again. */
     static void activateVersion(ClusterState.Builder topology, ActivateScorers request) {
         checkNames(topology, request.getNamesList(), request.getOnDemandNamesList());
+        setActiveVersion(topology, request);
+    }
+
+    private static void setActiveVersion(ClusterState.Builder topology, ActivateScorers request) {
         ClusterState previous = topology.build();
         KeptScorerVersions.findVersion(previous, request.getDigest())
                 .filter(ScorerVersion::getIsPublished)
@@ -109,19 +113,17 @@ public final class ScorerChanges {
 
     /**
      * Activates the scorers of {@code backup} if those of {@code topology} come from an earlier record of its catalog, or from an
-     * outdated cluster file. Until the workers have them, scoring fails.
+     * outdated cluster file. Their names may differ at any index, because the catalog has no active rule version yet. Until the
+     * workers have them, scoring fails.
      */
     public static void restoreScorers(ClusterState.Builder topology, ClusterState backup) {
         ClusterState current = topology.build();
         topology.setScorerChangeVersion(Math.max(current.getScorerChangeVersion(), backup.getScorerChangeVersion()));
         ScorerVersion restored = KeptScorerVersions.listVersions(backup).getFirst();
-        boolean isEarlierRecord =
-                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup);
-        if (!(isEarlierRecord || hasOutdatedClusterFile(current, backup))
-                || !differOnlyAtEnd(restored.getNamesList(), current.getScorerNamesList())) {
+        if (!hasOutdatedScorers(current, backup)) {
             return;
         }
-        activateVersion(
+        setActiveVersion(
                 topology,
                 ActivateScorers.newBuilder()
                         .setDigest(restored.getDigest())
@@ -136,6 +138,13 @@ public final class ScorerChanges {
                                     .orElse(ByteString.EMPTY))
                             .build());
         }
+    }
+
+    /** Returns whether {@link #restoreScorers} replaces the scorers of {@code current} by those of {@code backup}. */
+    public static boolean hasOutdatedScorers(ClusterState current, ClusterState backup) {
+        boolean isEarlierRecord =
+                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup);
+        return isEarlierRecord || hasOutdatedClusterFile(current, backup);
     }
 
     /** A file with a version that {@code backup} has published but never activated is newer than it. */

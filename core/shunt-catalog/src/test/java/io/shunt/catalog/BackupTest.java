@@ -164,6 +164,7 @@ class BackupTest {
                 readPage(original, 0).toBuilder().setIsLast(false).build().toByteString();
         original.change(List.of(new Rule("dense", Action.BLOCK, "", conditions)), List.of());
         List<ByteString> pages = List.of(firstPage, readPage(original, 1).toByteString());
+        activateScorers(cluster, 8);
 
         cluster.assertRefused(
                 createFirstRequest(pages, 2),
@@ -191,6 +192,47 @@ class BackupTest {
         assertThat(cluster.pin("coordinator-1").getScorerDigest()).isEqualTo(7);
         activateScorers(cluster, 0);
         assertThat(cluster.pin("coordinator-1").getScorerDigest()).isZero();
+    }
+
+    @Test
+    void activatesAnAppendedScorerThatTheRulesUse() {
+        cluster.callSuccessfully(
+                createRestore(readPage(createClusterWithAppendedScorer(), 0).toByteString()));
+
+        Pin pin = cluster.pin("coordinator-1");
+        assertThat(pin.getScorerDigest()).isEqualTo(7);
+        assertThat(pin.topology().getState().getScorerNamesList()).containsExactly("risk", "density");
+    }
+
+    @Test
+    void refusesAnAppendedScorerThatAnActivationDuringTheRestoreOmits() {
+        TestCluster original = createClusterWithAppendedScorer();
+        ByteString firstPage =
+                readPage(original, 0).toBuilder().setIsLast(false).build().toByteString();
+        original.upsert("ivory");
+        cluster.callSuccessfully(createRestore(firstPage));
+
+        activateScorers(cluster, 8);
+
+        cluster.assertRefused(
+                createRestore(readPage(original, 1).toByteString()),
+                ErrorCode.INVALID_ARGUMENT,
+                "lacks scorer=density");
+    }
+
+    private static TestCluster createClusterWithAppendedScorer() {
+        TestCluster original = new TestCluster(1, 0);
+        List<String> names = List.of("risk", "density");
+        original.callSuccessfully(CatalogRequest.newBuilder()
+                .setPublishScorers(ScorerVersion.newBuilder().setDigest(7).addAllNames(names))
+                .build());
+        original.callSuccessfully(CatalogRequest.newBuilder()
+                .setActivateScorers(ActivateScorers.newBuilder().setDigest(7).addAllNames(names))
+                .build());
+        Conditions conditions =
+                Conditions.builder().scorer("density").minScore(500).build();
+        original.change(List.of(new Rule("dense", Action.BLOCK, "", conditions)), List.of());
+        return original;
     }
 
     private static void activateScorers(TestCluster target, long digest) {

@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.RestoreOptions;
 import io.shunt.protocol.wire.TokenGrant;
 import io.shunt.protocol.wire.TokenRole;
 import io.shunt.protocol.wire.WitnessRecord;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -87,6 +88,39 @@ class ClusterIdentityTest {
         restoreBackup(cluster, RestoreOptions.newBuilder());
 
         assertAcceptsDisk();
+    }
+
+    @Test
+    void nodeKeepsItsDiskWhenAForcedRecoveryIsRepeatedFromOneBackup() {
+        recoverWithoutRecordsAndRestore();
+        assertAcceptsDisk();
+
+        recoverWithoutRecordsAndRestore();
+
+        String reason = cluster.witnessById.get(NODE_ID).getUnreadyReason();
+        KnownIssue.expectFailure(
+                "unrelated catalog history", () -> assertThat(reason).isNull());
+    }
+
+    @Test
+    void nodeRefusesTheDiskOfAClusterThatWasCopiedFromTheSameDisks() throws IOException {
+        TestCluster copy = new TestCluster(3, 1, 2);
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        for (String nodeId : cluster.witnessStoreById.keySet()) {
+            copy.witnessStoreById
+                    .get(nodeId)
+                    .writeRecord(cluster.witnessStoreById.get(nodeId).readRecord());
+        }
+        copy.restartOnLog(List.copyOf(cluster.log.commands), List.of());
+        assertThat(pinTopology(copy).getCatalogId())
+                .isEqualTo(pinTopology(cluster).getCatalogId());
+
+        moveDisk(copy, cluster);
+
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        String reason = cluster.witnessById.get(NODE_ID).getUnreadyReason();
+        KnownIssue.expectFailure(
+                "unready reason", () -> assertThat(reason).as("unready reason").isNotNull());
     }
 
     @Test
@@ -210,6 +244,13 @@ class ClusterIdentityTest {
     private void loseRecordsWhileNodeIsDown() {
         cluster.witnessStoreById.keySet().retainAll(List.of(NODE_ID));
         cluster.restartOnLog(List.of(), List.of(NODE_ID));
+    }
+
+    private void recoverWithoutRecordsAndRestore() {
+        loseRecordsWhileNodeIsDown();
+        cluster.forceRecovery(NEW_GRANT);
+        cluster.start(NODE_ID);
+        restoreBackup(cluster, RestoreOptions.newBuilder());
     }
 
     private TestCluster restoreCopy(long seed) {

@@ -57,6 +57,25 @@ class ScorerChangesTest {
     }
 
     @Test
+    void restoreReplacesAnEarlierRecordWithOtherNamesButNotAnotherCatalogsActivation() {
+        state = state.toBuilder().setCatalogId(5).build();
+        activateVersion(2, "risk", "image");
+        ClusterState.Builder earlierRecord = state.toBuilder();
+        ClusterState.Builder otherCatalog = state.toBuilder().setCatalogId(6);
+        activateVersion(3, "risk");
+        publishVersion(4, "risk", "density");
+        activateVersion(4, "risk", "density");
+
+        ScorerChanges.restoreScorers(earlierRecord, state);
+        ScorerChanges.restoreScorers(otherCatalog, state);
+
+        assertThat(earlierRecord.getScorerDigest()).isEqualTo(4);
+        assertThat(earlierRecord.getScorerNamesList()).containsExactly("risk", "density");
+        assertThat(otherCatalog.getScorerDigest()).isEqualTo(2);
+        assertThat(otherCatalog.getScorerNamesList()).containsExactly("risk", "image");
+    }
+
+    @Test
     void restoreKeepsTheClusterFilesScorersIfTheBackupHadYetToActivateThem() {
         ClusterState.Builder newCluster = state.toBuilder().setCatalogId(6).setScorerDigest(2);
         publishVersion(2, "risk");

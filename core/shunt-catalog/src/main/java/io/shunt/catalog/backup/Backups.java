@@ -76,9 +76,10 @@ public final class Backups {
         if (BackupSections.isSection(page)) {
             return restoreSection(state, limits, options, page);
         }
-        List<String> scorerNames = page.getTopology().getScorerNamesList();
-        if (!state.topology().getScorerNamesList().containsAll(scorerNames)) {
-            ScorerUsage.checkVersions(page.getVersionsList(), state.topology().getScorerNamesList());
+        List<String> scorerNames = getRestoredScorerNames(state.topology(), page.getTopology());
+        boolean omitsScorers = !scorerNames.containsAll(page.getTopology().getScorerNamesList());
+        if (omitsScorers) {
+            ScorerUsage.checkVersions(page.getVersionsList(), scorerNames);
         }
         if (page.getVersionsCount() == 0) {
             throw ShuntException.invalidArgument("the backup page has no version");
@@ -113,7 +114,7 @@ public final class Backups {
         }
         if (command.getVersionsCount() > 0) {
             if (options.hasSummary()) {
-                checkSummary(state.topology(), limits, options);
+                checkSummary(state.topology(), page.getTopology(), limits, options);
             }
             limits.checkRestore(state.history(), command.getVersionsList());
         }
@@ -121,6 +122,10 @@ public final class Backups {
         if (page.getIsLast() && command.getVersionsCount() == 0) {
             checkAlreadyRestored(state, options, backupHead.getVersion());
         } else if (page.getIsLast()) {
+            if (omitsScorers) {
+                // An activation since the earlier pages may have changed scorerNames.
+                ScorerUsage.checkVersions(state.listVersions(0, state.headVersion()), scorerNames);
+            }
             command.setTopology(restoreTopology(
                             BackupSections.restoreApprovalState(state, page.getTopology()),
                             page.getTopology(),
@@ -145,9 +150,16 @@ public final class Backups {
         }
         checkRestorable(
                 state.topology(), page.getTopology(), options.getSummary().getLastVersion());
-        checkSummary(state.topology(), limits, options);
+        checkSummary(state.topology(), page.getTopology(), limits, options);
         return BackupSections.createRestoreCommand(
                 state, page, options.getSummary().getLastVersion());
+    }
+
+    /** Returns the names of the scorers that {@link #restoreTopology} leaves active. */
+    private static List<String> getRestoredScorerNames(ClusterState current, ClusterState backup) {
+        return !Lineages.descendsFrom(current, backup) && ScorerChanges.hasOutdatedScorers(current, backup)
+                ? backup.getScorerNamesList()
+                : current.getScorerNamesList();
     }
 
     private static boolean hasOwnVersions(CatalogState state) {
@@ -252,9 +264,11 @@ public final class Backups {
     }
 
     /** Throws the {@link ShuntException} that a later page would, because an incomplete restore blocks rule changes. */
-    private static void checkSummary(ClusterState current, HistoryLimits limits, RestoreOptions options) {
+    private static void checkSummary(
+            ClusterState current, ClusterState backup, HistoryLimits limits, RestoreOptions options) {
         BackupSummary summary = options.getSummary();
-        summary.getScorerUsesList().forEach(use -> ScorerUsage.checkUse(use, current.getScorerNamesList()));
+        List<String> scorerNames = getRestoredScorerNames(current, backup);
+        summary.getScorerUsesList().forEach(use -> ScorerUsage.checkUse(use, scorerNames));
         limits.checkRestoredSize(summary.getHistoryBytes());
         if (options.hasVersionFloor()) {
             checkFloor(options.getVersionFloor(), summary.getLastVersion());
