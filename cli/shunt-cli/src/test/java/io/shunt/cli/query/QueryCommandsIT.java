@@ -99,10 +99,12 @@ class QueryCommandsIT {
         Path file = Files.writeString(directory.resolve("scans.json"), "[" + formatScan("intake-7", "A", "") + "]");
 
         assertThat(List.of(CLUSTER.run("screen", file.toString()), CLUSTER.run("sweep", "--from", "yesterday")))
-                .allMatch(result -> result.exitCode() == 1 && result.output().isEmpty())
+                .allMatch(result -> result.output().isEmpty())
                 .satisfiesExactly(
                         result -> assertThat(result.errors()).contains("INVALID_ARGUMENT", "intake-7"),
-                        result -> assertThat(result.errors()).contains("--from=\"yesterday\""));
+                        result -> assertThat(result.errors()).contains("--from=\"yesterday\""))
+                .extracting(result -> result.exitCode())
+                .containsExactly(1, 2);
     }
 
     @Test
