@@ -40,6 +40,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <forkCount>0.1C</forkCount>
           <environmentVariables>
             <SHUNT_LOG_LEVEL>OFF</SHUNT_LOG_LEVEL>
           </environmentVariables>
