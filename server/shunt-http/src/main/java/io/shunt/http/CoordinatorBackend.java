@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,6 +46,8 @@ public final class CoordinatorBackend implements Backend, Component {
     private Function<String, @Nullable String> homeFinder = _ -> null;
     private OutcomeRecorder outcomeRecorder = OutcomeRecorder.NONE;
     private volatile Map<ByteString, Caller> callerByTokenHash = Map.of();
+    /** A topology can drop a token before the next pin tells {@link #isTokenKnown}. */
+    private final Set<ByteString> revokedTokenHashes = ConcurrentHashMap.newKeySet();
 
     private record Caller(ShuntClient client, List<TokenRole> roles) {}
 
@@ -95,6 +99,9 @@ public final class CoordinatorBackend implements Backend, Component {
                     grant.getTokenHash(),
                     new Caller(previous == null ? new Link(grant).client : previous.client(), grant.getRolesList()));
         }
+        callerByTokenHash.keySet().stream()
+                .filter(hash -> !callers.containsKey(hash))
+                .forEach(revokedTokenHashes::add);
         callerByTokenHash = callers;
     }
 
@@ -105,9 +112,12 @@ public final class CoordinatorBackend implements Backend, Component {
         }
         Caller caller = callerByTokenHash.get(tokenHash);
         if (caller == null) {
+            if (revokedTokenHashes.contains(tokenHash)) {
+                return null;
+            }
             throw new ShuntException(
                     ErrorCode.CATALOG_UNAVAILABLE,
-                    "the token has just been created or revoked, or this coordinator has not adopted the catalog's topology;"
+                    "the token has just been created, or this coordinator has not adopted the catalog's topology;"
                             + " repeat the request, and see its log if this persists");
         }
         return caller.client();

@@ -221,10 +221,19 @@ class HttpServerTest {
     @Test
     void reportsAnOutageForAValidTokenThatItsTopologyLacks() throws Exception {
         RawConnection connection = start(TestServer.LIMITS);
+        server.setLeasedTokens("created");
+        String request = formatPost("/v1/scans", "").replace(TestServer.TOKEN, "created");
+
+        assertError(connection.send(request).readResponse(), 503, "CATALOG_UNAVAILABLE");
+    }
+
+    @Test
+    void refusesATokenThatItsTopologyHasDroppedBeforeTheNextPin() throws Exception {
+        RawConnection connection = start(TestServer.LIMITS);
         server.setTokens();
         server.setLeasedTokens(TestServer.TOKEN);
 
-        assertError(connection.send(formatPost("/v1/scans", "")).readResponse(), 503, "CATALOG_UNAVAILABLE");
+        assertError(connection.send(formatPost("/v1/scans", "")).readResponse(), 401, "UNAUTHENTICATED");
     }
 
     @Test
