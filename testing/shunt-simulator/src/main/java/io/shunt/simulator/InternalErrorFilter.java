@@ -20,8 +20,13 @@ final class InternalErrorFilter extends TurboFilter {
     private InternalErrorFilter() {}
 
     /** Applies the filter to the whole process. A second call has no effect. */
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral")
     static void installFilter() {
-        ((LoggerContext) LoggerFactory.getILoggerFactory()).getTurboFilterList().addIfAbsent(INSTANCE);
+        // SLF4J holds this lock while it initializes, and returns a substitute factory to other threads meanwhile.
+        synchronized (LoggerFactory.class) {
+            LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+            context.getTurboFilterList().addIfAbsent(INSTANCE);
+        }
     }
 
     @Override
