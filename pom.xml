@@ -49,8 +49,8 @@
 
   <properties>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <!-- One test class, and so one cluster, for every 8 cores. -->
-    <it.forkCount>0.125C</it.forkCount>
+    <!-- One test class, and so one cluster, for every 6 cores. -->
+    <it.forkCount>0.16C</it.forkCount>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -308,6 +308,8 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <forkCount>${it.forkCount}</forkCount>
+          <!-- The upgrade tests take longest, so they start first. -->
+          <runOrder>reversealphabetical</runOrder>
         </configuration>
         <executions>
           <execution>

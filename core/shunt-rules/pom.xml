@@ -44,4 +44,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.1C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -41,6 +41,12 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.1C</forkCount>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
+            </configurationParameters>
+          </properties>
           <environmentVariables>
             <SHUNT_LOG_LEVEL>OFF</SHUNT_LOG_LEVEL>
           </environmentVariables>

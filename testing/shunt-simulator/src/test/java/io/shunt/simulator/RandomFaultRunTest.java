@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +26,6 @@ class RandomFaultRunTest {
                         LongStream.of(6400, 8029, 9394),
                         // Each of these has found a bug.
                         LongStream.of(20000226, 20000479, 160000041, 280003575),
-                        LongStream.of(20000226, 20000479, 160000041),
                         LongStream.of(280001075, 280003474, 280003528),
                         LongStream.of(1077, 1827, 5057, 5129, 5183, 6317, 6761, 6841, 7371, 7809),
                         LongStream.of(280000803),
@@ -43,6 +44,7 @@ class RandomFaultRunTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    @Execution(ExecutionMode.CONCURRENT)
     void keepsPromisesAndRecovers(long seed) {
         RandomFaultRun run = RandomFaultRun.run(seed);
         assertThat(run.failures())
