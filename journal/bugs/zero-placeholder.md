@@ -5,9 +5,9 @@
 **Cause.** The check for placeholders covered three fields and only `0`.
 
 **Fix.** The catalog refuses the first and the last. A CSV or xlsx file that is no export needs `'0` for that weight; JSON has no empty cells, so it is exempt.
-A declared value of 0 is an ordinary thing to inspect, so `max_value_cents` needs `'0` only if no row leaves that column empty: a program that fills empty cells fills them all.
-A program's file to which someone has added a row with an empty cell still passes.
+So does a `max_value_cents` of 0. The first fix accepted that if another row left the column empty, because a declared value of 0 is an ordinary thing to inspect.
+But one row that someone adds to a program's file then lets every placeholder pass, and nothing else in a file tells the two apart.
 
 **Tests.** `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and `rejectsAMaxValueOfZero…`.
 
-**Cost.** A file that means `max_weight_g` 0 must add the `'`, and so must one that sets `max_value_cents` in every row.
+**Cost.** A file that means either bound beside another condition must add the `'`.

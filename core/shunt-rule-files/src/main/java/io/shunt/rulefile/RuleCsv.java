@@ -77,7 +77,7 @@ public final class RuleCsv {
         }
         shiftDetector.reportErrors(collector);
         return new RuleFile(
-                table.getRules(),
+                collector.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
                 !text.endsWith("\n") && !text.endsWith("\r"),

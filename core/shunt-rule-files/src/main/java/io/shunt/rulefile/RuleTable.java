@@ -46,14 +46,6 @@ final class RuleTable {
     private @Nullable Long baseVersion;
     private @Nullable String baseDigest;
 
-    /** The first rule that a {@code max_value_cents} of 0 narrows. */
-    private @Nullable RowPosition firstZeroValue;
-
-    /** Whether the file shows that its writer does not put 0 into an empty {@code max_value_cents}. */
-    private boolean hasEmptyMaxValue;
-
-    private record RowPosition(long position, int rowIndex) {}
-
     RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
         this.collector = collector;
         this.commaGroupsDigits = commaGroupsDigits;
@@ -82,16 +74,6 @@ final class RuleTable {
         return baseDigest;
     }
 
-    /** Returns the rules after the last row, or throws the errors of all rows. */
-    List<Rule> getRules() {
-        // A declared value of 0 is an ordinary thing to inspect, so only a column without any empty cell is doubtful.
-        if (firstZeroValue != null && !hasEmptyMaxValue) {
-            collector.addError(
-                    firstZeroValue.position(), describeZeroBound(RuleField.MAX_VALUE_CENTS, firstZeroValue.rowIndex()));
-        }
-        return collector.getRules();
-    }
-
     static String formatAddress(int rowIndex, int columnIndex) {
         return "cell " + new CellAddress(rowIndex, columnIndex).formatAsString();
     }
@@ -102,7 +84,7 @@ final class RuleTable {
             return;
         }
         if (!columns.isEmpty()) {
-            collector.add(position, () -> parseRule(position, rowIndex, cells));
+            collector.add(position, () -> parseRule(rowIndex, cells));
         } else if (isHeader(cells)) {
             parseHeader(position, cells);
         } else if (cells.stream().anyMatch(CellText::isAction)) {
@@ -142,7 +124,7 @@ final class RuleTable {
         }
     }
 
-    private Rule parseRule(long position, int rowIndex, List<String> cells) {
+    private Rule parseRule(int rowIndex, List<String> cells) {
         if (cells.size() < columns.size()) {
             throw ShuntException.invalidArgument("short row with %d fields, expected %d; the file may be truncated"
                     .formatted(cells.size(), columns.size()));
@@ -160,12 +142,10 @@ final class RuleTable {
         }
         builder.setText(RuleField.NOTE, String.join("; ", notes));
         Rule rule = builder.build();
-        hasEmptyMaxValue |= rule.conditions().maxValueCents() == null;
-        if (hasDoubtfulZero(RuleField.MAX_WEIGHT_G, rule, cells)) {
-            throw ShuntException.invalidArgument(describeZeroBound(RuleField.MAX_WEIGHT_G, rowIndex));
-        }
-        if (firstZeroValue == null && hasDoubtfulZero(RuleField.MAX_VALUE_CENTS, rule, cells)) {
-            firstZeroValue = new RowPosition(position, rowIndex);
+        for (RuleField bound : List.of(RuleField.MAX_WEIGHT_G, RuleField.MAX_VALUE_CENTS)) {
+            if (hasDoubtfulZero(bound, rule, cells)) {
+                throw ShuntException.invalidArgument(describeZeroBound(bound, rowIndex));
+            }
         }
         return rule;
     }

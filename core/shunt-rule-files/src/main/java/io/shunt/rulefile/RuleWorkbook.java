@@ -84,7 +84,7 @@ final class RuleWorkbook {
         List<ConditionalFormat> formats = ConditionalFormat.combineColors(sheet.conditionalFormats());
         sheet.rows().forEach((rowIndex, cells) -> addRow(rowIndex, cells, formats));
         return new RuleFile(
-                table.getRules(),
+                collector.getRules(),
                 table.getBaseVersion(),
                 table.getBaseDigest(),
                 /* lacksFinalLineBreak= */ false,

@@ -21,7 +21,6 @@ import io.shunt.rules.RuleDiff;
 import io.shunt.rules.RuleField;
 import io.shunt.rules.RuleIndex;
 import io.shunt.rules.format.RuleJson;
-import io.shunt.testkit.KnownIssue;
 import io.shunt.testkit.RandomRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -357,15 +356,14 @@ class RuleFileTest {
         assertRejected(csv.formatted("500", "0.0").getBytes(UTF_8), "line 3: max_value_cents=0");
         assertThat(escaped.getFirst().conditions().maxValueCents()).isZero();
         assertThat(parse(exportCsv(escaped))).isEqualTo(escaped);
-        assertThat(parse(csv.formatted("0", "").getBytes(UTF_8))).hasSize(2);
+        assertThat(parse(csv.formatted("'0", "").getBytes(UTF_8))).hasSize(2);
     }
 
-    /** The empty cell of rule b makes the 0 of rule a count as intended. */
     @Test
     void rejectsAMaxValueOfZeroThatAProgramWroteForOnlySomeEmptyCells() {
         byte[] csv = "id,action,party,max_value_cents\na,block,Velmatek,0\nb,block,Quorvane,\n".getBytes(UTF_8);
 
-        KnownIssue.expectFailure("to raise a throwable", () -> assertRejected(csv, "placeholder"));
+        assertRejected(csv, "placeholder");
     }
 
     @Test

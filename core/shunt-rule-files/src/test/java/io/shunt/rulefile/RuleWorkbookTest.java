@@ -55,8 +55,8 @@ class RuleWorkbookTest {
             hs_prefix;    8471.3091;  0000.0000;  8471.3091
             un_number;    4;          \\U\\N0000; UN0004
             min_weight_g; 1200;       #,##0.00;   1200
-            max_value_cents; 0;       #,##0;      0
-            max_value_cents; 0;       General;    0
+            min_value_cents; 0;       #,##0;      0
+            min_value_cents; 0;       General;    0
             note;         46579;      yyyy-mm-dd; 2027-07-11
             """)
     void readsFormattedNumber(String field, double value, String format, String expected) throws IOException {
@@ -233,7 +233,7 @@ class RuleWorkbookTest {
     @Test
     void rejectsNumberThatAConditionalFontColorHides() throws IOException {
         byte[] workbook = replaceXml(
-                createWithNumber("max_value_cents", 0, "0"),
+                createWithNumber("min_value_cents", 0, "0"),
                 "</sheetData>",
                 "$0<conditionalFormatting sqref=\"D2:D9\"><cfRule type=\"cellIs\" dxfId=\"0\" operator=\"equal\"><formula>0</formula></cfRule></conditionalFormatting>");
         String styles = "<dxfs><dxf><font><color rgb=\"FFFFFFFF\"/></font>%s</dxf></dxfs></styleSheet>";
@@ -241,14 +241,14 @@ class RuleWorkbookTest {
         byte[] hidden = replaceXml(workbook, "(<dxfs.*)?</styleSheet>", styles.formatted(""));
         byte[] highlighted = replaceXml(workbook, "(<dxfs.*)?</styleSheet>", styles.formatted(fill));
 
-        assertThatThrownBy(() -> readValues(hidden, "max_value_cents"))
+        assertThatThrownBy(() -> readValues(hidden, "min_value_cents"))
                 .hasMessageContainingAll("cell D2", "conditional format");
-        assertThat(readValues(highlighted, "max_value_cents")).containsExactly("0", "");
+        assertThat(readValues(highlighted, "min_value_cents")).containsExactly("0", "");
         byte[] highlightedByTwoRules = replaceXml(
                 replaceXml(hidden, "</dxfs>", "<dxf>" + fill + "</dxf></dxfs>"),
                 "</cfRule>",
                 "$0<cfRule type=\"cellIs\" dxfId=\"1\" operator=\"equal\"><formula>0</formula></cfRule>");
-        assertThat(readValues(highlightedByTwoRules, "max_value_cents")).containsExactly("0", "");
+        assertThat(readValues(highlightedByTwoRules, "min_value_cents")).containsExactly("0", "");
     }
 
     @Test
