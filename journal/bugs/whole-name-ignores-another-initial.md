@@ -5,9 +5,14 @@ docs/matching.md allows only legal forms, titles and a care-of part to differ. M
 
 **Cause.** `MiddleInitials` shortens the item and the field independently, so both become `Vitamin Labs`. Nothing compares the removed letters.
 
-**Not fixed.** No attempt was made, for lack of time. An untried idea is to match a shortened item only against the field's unshortened readings.
+**Fix.** A phrase of the shortened item carries the removed letters. If the item and the field each lost a letter that the other did not, the phrase is compared only with the field's forms that keep their initials.
+That also covers `tokens`, cut names and damaged fields. `fuzzy` stays as it was, because it lets a middle name differ anyway.
 
-**Test.** `MatchingVersion6Test.clearsAWholeNameWithAnotherInitial` is expected to fail.
+Never comparing two shortened names was rejected: `Osvin P. Tarvelli` would clear `Osvin P.Q. Tarvelli` and `Tarvelli, Sheikh P. Osvin`.
+
+**Tests.** `MatchingVersion6Test.clearsAWholeNameWithAnotherInitial`, `clearsAnUnrelatedScan` and `agreesWithTheCheckerOnInitialsAndDamagedJoinedForms`.
+
+**Cost.** Four characters for each initial in such a phrase. Only a field with initials that has that phrase's key does further work.
 
 Two other reported false matches repeat, but follow the specification and do not contradict docs/matching.md. They have no test.
 

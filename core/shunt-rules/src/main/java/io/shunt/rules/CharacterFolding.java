@@ -90,14 +90,17 @@ final class CharacterFolding {
         return scripts.stream().allMatch(UScript::breaksBetweenLetters);
     }
 
-    /** Returns the single ASCII character that can replace {@code codePoint} in both readings, or else -1. */
+    /** Returns the single ASCII character that can replace {@code codePoint} in both readings and in {@link JoinedForms}, or else -1. */
     static int foldToAscii(int codePoint) {
         if (isCaseless(codePoint)) {
             return -1;
         }
         Folded folded = fold(codePoint);
         String plain = folded.plain();
-        return plain.length() == 1 && plain.charAt(0) < 0x80 && plain.equals(folded.visual()) ? plain.charAt(0) : -1;
+        if (plain.length() != 1 || plain.charAt(0) >= 0x80 || !plain.equals(folded.visual())) {
+            return -1;
+        }
+        return plain.charAt(0) == NormalizedText.SOFT_GAP && isInvisible(codePoint) ? -1 : plain.charAt(0);
     }
 
     static boolean isWhitespace(int codePoint) {

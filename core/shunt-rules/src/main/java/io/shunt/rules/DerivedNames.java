@@ -35,7 +35,6 @@ final class DerivedNames {
     /** {@code name} is an item or one of its parts. */
     static void forEachName(String name, MatchingVersion version, BiConsumer<String, NameScope> action) {
         if (version.isAtLeast(MatchingVersion.V6)) {
-            addWithoutInitials(name, action);
             listSeparatedNames(name).forEach(section -> action.accept(section, NameScope.WHOLE_NAME));
         }
         boolean mayHaveAliases = mayHaveAliasMarker(name);
@@ -58,7 +57,7 @@ final class DerivedNames {
     }
 
     /** The initials of a legal form, as in "S. de R.L.", belong to no person. */
-    private static void addWithoutInitials(String name, BiConsumer<String, NameScope> action) {
+    static void addWithoutInitials(String name, BiConsumer<String, NameScope> action) {
         String shortened = MiddleInitials.removeInitials(name);
         if (shortened.length() < name.length()
                 && ItemParts.isName(shortened)

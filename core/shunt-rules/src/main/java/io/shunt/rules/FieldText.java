@@ -7,6 +7,7 @@ import io.shunt.protocol.codec.ScanFields;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class FieldText {
     /** The work of building a reading, and of the search for the keys of its phrases. */
     private static final int STEPS_PER_CHARACTER = 2;
 
-    /** No label has a longer name, and guessing it again without its initials would double the time of the costliest fields. */
+    /** No label has a longer name, and guessing it again in another spelling would double the time of the costliest fields. */
     private static final int MAX_GUESSED_SOURCE_LENGTH = 256;
 
     static final String SUPERSCRIPT_DIGITS = "⁰¹²³⁴⁵⁶⁷⁸⁹";
@@ -44,7 +45,9 @@ final class FieldText {
 
     private static final class Cache {
         final NormalizedText[] readings;
-        final int textLength;
+
+        /** The result of {@link #listSources}, or only its first element, which is the field's text. */
+        final List<String> sources;
 
         /** The readings from this index are those of {@link Decodings#guessCutTexts}. */
         final int cutReadingsStart;
@@ -62,8 +65,15 @@ final class FieldText {
         @Nullable
         DeferredGuesses deferred;
 
-        Cache(NormalizedText[] readings, NormalizedText[] cutReadings, int textLength) {
-            this.textLength = textLength;
+        @Nullable
+        RemovedInitials initials;
+
+        /** The forms that keep all initials. */
+        @Nullable
+        Cache unshortened;
+
+        Cache(NormalizedText[] readings, NormalizedText[] cutReadings, List<String> sources) {
+            this.sources = sources;
             this.readings = cutReadings.length == 0
                     ? readings
                     : Stream.of(readings, cutReadings).flatMap(Stream::of).toArray(NormalizedText[]::new);
@@ -73,15 +83,13 @@ final class FieldText {
 
     /** A search of about 900 guesses takes a millisecond, so only a phrase that passes their own lattice gets one. */
     private static final class DeferredGuesses {
-        final String text;
         final Lattice filter;
         final @Nullable Lattice largePatterns;
 
         @Nullable
         Cache listedForms;
 
-        DeferredGuesses(String text, Lattice filter, @Nullable Lattice largePatterns) {
-            this.text = text;
+        DeferredGuesses(Lattice filter, @Nullable Lattice largePatterns) {
             this.filter = filter;
             this.largePatterns = largePatterns;
         }
@@ -115,11 +123,12 @@ final class FieldText {
     }
 
     /** Returns whether the phrase in a range of {@code phrases} matches the guesses of {@link #findLattice}. */
-    boolean matchesLattice(CharSequence phrases, int start, int end) {
-        Cache forms = requireNonNull(cache);
+    boolean matchesLattice(CharSequence phrases, int start, int suffixEnd) {
+        int end = RemovedInitials.findSuffixStart(phrases, suffixEnd);
+        Cache forms = selectForms(requireNonNull(cache), phrases, end, suffixEnd);
         DeferredGuesses deferred = forms.deferred;
         if (deferred == null) {
-            return requireNonNull(forms.lattice).matches(phrases, start, end);
+            return forms.lattice != null && forms.lattice.matches(phrases, start, end);
         }
         if (deferred.largePatterns != null && deferred.largePatterns.matches(phrases, start, end)) {
             return true;
@@ -128,7 +137,7 @@ final class FieldText {
             return false;
         }
         if (deferred.listedForms == null) {
-            deferred.listedForms = readText(deferred.text, Alternatives::isEnumerable);
+            deferred.listedForms = readText(forms.sources, Alternatives::isEnumerable);
         }
         return searchReadings(deferred.listedForms, phrases, start, end);
     }
@@ -145,32 +154,50 @@ final class FieldText {
     /** Returns whether the phrase in a range of {@code phrases} occurs in a reading of the field. */
     boolean contains(ScanFields scan, CharSequence phrases, int start, int end) {
         if (scan.getEnd(fieldNumber) - scan.getStart(fieldNumber) < MIN_MEMOIZED_BYTE_COUNT) {
-            return searchReadings(getCache(scan), phrases, start, end);
+            return searchPhrase(getCache(scan), phrases, start, end);
         }
         return getCache(scan)
                 .resultByPhrase
                 .computeIfAbsent(
                         phrases.subSequence(start, end).toString(),
-                        phrase -> searchReadings(getCache(scan), phrase, 0, phrase.length()));
+                        phrase -> searchPhrase(getCache(scan), phrase, 0, phrase.length()));
+    }
+
+    private boolean searchPhrase(Cache forms, CharSequence phrases, int start, int suffixEnd) {
+        int end = RemovedInitials.findSuffixStart(phrases, suffixEnd);
+        return searchReadings(selectForms(forms, phrases, end, suffixEnd), phrases, start, end);
+    }
+
+    /** "Vitamin C Labs" and "Vitamin D Labs" are equal without their initials, so such a pair is compared with those of the field. */
+    private Cache selectForms(Cache forms, CharSequence phrases, int suffixStart, int suffixEnd) {
+        if (suffixStart == suffixEnd || forms.sources.size() == 1) {
+            return forms;
+        }
+        String text = forms.sources.getFirst();
+        if (forms.initials == null) {
+            forms.initials = RemovedInitials.fromName(Escapes.unescape(EmailFolding.unfoldText(text), steps));
+        }
+        if (!forms.initials.contradicts(RemovedInitials.decodeSuffix(phrases, suffixStart, suffixEnd))) {
+            return forms;
+        }
+        if (forms.unshortened == null) {
+            forms.unshortened = readText(List.of(text), Alternatives::isListedAtOnce);
+        }
+        return forms.unshortened;
     }
 
     private Cache getCache(ScanFields scan) {
         if (cache == null) {
-            cache = readText(scan.getText(fieldNumber), Alternatives::isListedAtOnce);
+            cache = readText(listSources(scan.getText(fieldNumber)), Alternatives::isListedAtOnce);
         }
         return cache;
     }
 
     /** The patterns that are not {@code isListed} form the lattice. */
-    private Cache readText(String text, Predicate<Alternatives> isListed) {
-        List<String> sources = listSources(text);
-        List<String> separated = listSeparatedForms(text);
+    private Cache readText(List<String> sources, Predicate<Alternatives> isListed) {
+        String text = sources.getFirst();
         if (Decodings.isPlainAscii(text)) {
-            NormalizedText[] readings = sources.size() == 1 && separated.isEmpty()
-                    ? addStrippedReadings(NormalizedText.createReadings(text))
-                    : readDecodings(
-                            Stream.concat(sources.stream(), separated.stream()).toList());
-            return new Cache(readings, NO_READINGS, text.length());
+            return new Cache(readPlainTexts(sources), NO_READINGS, sources);
         }
         boolean mayBeCut = kind == Terms.PARTY
                 && text.length() >= NameScope.MIN_TRUNCATED_FIELD_LENGTH
@@ -178,16 +205,10 @@ final class FieldText {
         Decodings.Guesses guesses = Decodings.guessTexts(text, version, isListed, steps);
         Decodings.Guesses cutGuesses =
                 mayBeCut ? Decodings.guessCutTexts(text, guesses, version, isListed, steps) : NO_GUESSES;
-        for (String source : sources.subList(1, sources.size())) {
-            guesses = guesses.unite(
-                    text.length() <= MAX_GUESSED_SOURCE_LENGTH
-                            ? Decodings.guessTexts(source, version, isListed, steps)
-                            : new Decodings.Guesses(Set.of(source), List.of()));
+        if (hasNameSpellings()) {
+            guesses = addNameSpellings(sources, guesses, isListed);
         }
-        if (!separated.isEmpty()) {
-            guesses = guesses.unite(new Decodings.Guesses(Set.copyOf(separated), List.of()));
-        }
-        var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), text.length());
+        var forms = new Cache(readDecodings(guesses.texts()), readDecodings(cutGuesses.texts()), sources);
         if (!guesses.latticePatterns().isEmpty()
                 || !cutGuesses.latticePatterns().isEmpty()) {
             List<Alternatives> patterns = new ArrayList<>(guesses.latticePatterns());
@@ -199,9 +220,8 @@ final class FieldText {
             if (isFilter) {
                 patterns.removeIf(Alternatives::isEnumerable);
                 forms.deferred = patterns.isEmpty()
-                        ? new DeferredGuesses(text, forms.lattice, null)
+                        ? new DeferredGuesses(forms.lattice, null)
                         : new DeferredGuesses(
-                                text,
                                 new Lattice(smallPatterns, kind, /* mayBeCut= */ true, steps),
                                 new Lattice(patterns, kind, mayBeCut, steps));
             }
@@ -232,14 +252,50 @@ final class FieldText {
         return sources;
     }
 
-    /** Returns the unescaped text with its joined legal forms separated, if it has some. */
-    private List<String> listSeparatedForms(String text) {
-        if (!hasNameSpellings()) {
-            return List.of();
+    private NormalizedText[] readPlainTexts(List<String> sources) {
+        List<String> separated = new ArrayList<>(0);
+        for (int index = 0; index < sources.size() && hasNameSpellings(); index++) {
+            JoinedForms.addSeparatedText(sources.get(index), separated);
         }
+        return sources.size() == 1 && separated.isEmpty()
+                ? addStrippedReadings(NormalizedText.createReadings(sources.getFirst()))
+                : readDecodings(
+                        Stream.concat(sources.stream(), separated.stream()).toList());
+    }
+
+    /** Adds to the {@code guesses} of a field those without its initials, and those with its joined legal forms separated. */
+    private Decodings.Guesses addNameSpellings(
+            List<String> sources, Decodings.Guesses guesses, Predicate<Alternatives> isListed) {
+        String text = sources.getFirst();
+        List<String> spellings = new ArrayList<>(sources.subList(1, sources.size()));
         String unescaped = Escapes.unescape(text, steps);
-        String separated = JoinedForms.separateForms(unescaped);
-        return separated.length() > unescaped.length() ? List.of(separated) : List.of();
+        JoinedForms.addSeparatedText(unescaped, spellings);
+        String simplified = JoinedForms.simplifyText(unescaped);
+        if (!simplified.equals(unescaped)) {
+            JoinedForms.addSeparatedText(simplified, spellings);
+        }
+        Decodings.Guesses united = guesses;
+        for (String spelling : spellings) {
+            united = united.unite(
+                    text.length() <= MAX_GUESSED_SOURCE_LENGTH
+                            ? Decodings.guessTexts(spelling, version, isListed, steps)
+                            : new Decodings.Guesses(Set.of(spelling), List.of()));
+        }
+        return guesses.texts().size() == 1 && sources.size() == 1
+                ? united
+                : united.unite(new Decodings.Guesses(separateDecodings(sources), List.of()));
+    }
+
+    /** The damage can be in the legal form, or the form can be spelled in damaged fullwidth letters. */
+    private Set<String> separateDecodings(List<String> sources) {
+        Set<String> decodings = new LinkedHashSet<>(Decodings.listDecodings(sources.getFirst(), version, steps));
+        decodings.addAll(sources);
+        Set<String> separated = new LinkedHashSet<>();
+        for (String decoding : decodings) {
+            steps.addSteps(decoding.length());
+            JoinedForms.addSeparatedText(JoinedForms.simplifyText(decoding), separated);
+        }
+        return separated;
     }
 
     private void addWithoutInitials(String text, List<String> sources) {
@@ -312,7 +368,7 @@ final class FieldText {
             NormalizedText reading = readings[index];
             steps.addSteps(1 + reading.length() / 4 + reading.countCommas() * (end - start));
             if (kind == Terms.PARTY
-                    ? scope.matches(reading, forms.textLength, phrases, start, end, version)
+                    ? scope.matches(reading, forms.sources.getFirst().length(), phrases, start, end, version)
                     : scope == NameScope.WHOLE_NAME
                             ? reading.findMatchEnd(0, phrases, start + 1, end) == reading.length()
                             : reading.contains(phrases, start, end)) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ final class NormalizedText {
     /** Whether a gap follows a token that may be one code point. */
     private boolean hasShortToken;
 
-    private NormalizedText(String text, boolean isVisual) {
+    private NormalizedText(String text, boolean isVisual, boolean isSpaced) {
         characters = new char[text.length()];
         // The previous code point that was not dropped, if it is a caseless letter, and otherwise 0.
         int caselessLetter = 0;
@@ -86,7 +87,7 @@ final class NormalizedText {
             length--;
         }
         if (hasShortToken) {
-            markInitials();
+            markInitials(isSpaced);
         }
     }
 
@@ -118,13 +119,27 @@ final class NormalizedText {
 
     /** Returns the plain reading of {@code text} and, if it differs, the visual one. See {@link Folded}. */
     static NormalizedText[] createReadings(String text) {
-        var plain = new NormalizedText(text, /* isVisual= */ false);
+        return createReadings(text, /* isSpaced= */ false);
+    }
+
+    /** Returns the {@code readings} of {@code text}, and those in which the space of a name such as {@code Ra'd O'Brien} is a hard gap. */
+    static NormalizedText[] addSpacedReadings(String text, NormalizedText[] readings) {
+        return Stream.of(readings).noneMatch(reading -> reading.toString().indexOf(INITIALS_GAP) >= 0)
+                ? readings
+                : Stream.of(readings, createReadings(text, /* isSpaced= */ true))
+                        .flatMap(Stream::of)
+                        .distinct()
+                        .toArray(NormalizedText[]::new);
+    }
+
+    private static NormalizedText[] createReadings(String text, boolean isSpaced) {
+        var plain = new NormalizedText(text, /* isVisual= */ false, isSpaced);
         String separated = plain.hasCaselessLetter ? HangulForms.separateForms(text) : text;
         if (separated.length() > text.length()) {
-            plain = new NormalizedText(separated, /* isVisual= */ false);
+            plain = new NormalizedText(separated, /* isVisual= */ false, isSpaced);
         }
         return plain.readingsDiffer
-                ? new NormalizedText[] {plain, new NormalizedText(separated, /* isVisual= */ true)}
+                ? new NormalizedText[] {plain, new NormalizedText(separated, /* isVisual= */ true, isSpaced)}
                 : new NormalizedText[] {plain};
     }
 
@@ -350,12 +365,27 @@ final class NormalizedText {
         }
     }
 
-    private void markInitials() {
+    private void markInitials(boolean isSpaced) {
         for (int index = 1; index < length; index++) {
-            if (characters[index] == HARD_GAP && isBetweenInitials(index)) {
+            if (characters[index] == HARD_GAP
+                    && isBetweenInitials(index)
+                    && !(isSpaced && (hasLongToken(index, -1) || hasLongToken(index, 1)))) {
                 characters[index] = INITIALS_GAP;
             }
         }
+    }
+
+    /** Returns whether a token of several code points precedes the next hard gap from {@code gapIndex} in the direction of {@code step}. */
+    private boolean hasLongToken(int gapIndex, int step) {
+        int codePointCount = 0;
+        for (int index = gapIndex + step;
+                codePointCount < 2 && index >= 0 && index < length && characters[index] != HARD_GAP;
+                index += step) {
+            if (!Character.isLowSurrogate(characters[index])) {
+                codePointCount = isGap(characters[index]) ? 0 : codePointCount + 1;
+            }
+        }
+        return codePointCount == 2;
     }
 
     String getPhrase(int start, int end) {

@@ -1,11 +1,13 @@
 package io.shunt.rules;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Finds the shorter and longer forms of a person's name, as "Fuzzy names" in docs/matching-specification.md defines. */
 final class PersonalNames {
@@ -40,7 +42,7 @@ final class PersonalNames {
                 || !Collections.disjoint(words, ORGANIZATION_WORDS)
                 || name.toString().chars().anyMatch(Character::isDigit)
                 || name.findConjunction() < name.length()
-                || LegalForms.COMMON.getCore(name).length() < name.length()) {
+                || hasLegalForm(name, version)) {
             return;
         }
         if (comma == name.length()) {
@@ -58,6 +60,17 @@ final class PersonalNames {
                 }
             }
         }
+    }
+
+    /** From matching version 6, a part of a word is no legal form here, so "Sa'id" is no "SA". */
+    private static boolean hasLegalForm(NormalizedText name, MatchingVersion version) {
+        BitSet ends = LegalForms.COMMON.findEnds(name);
+        BitSet starts = LegalForms.COMMON.findStarts(name, ends.nextSetBit(0));
+        return IntStream.concat(starts.stream().map(start -> start - 1), ends.stream())
+                .filter(gap -> gap > 0 && gap < name.length())
+                .anyMatch(gap -> !version.isAtLeast(MatchingVersion.V6)
+                        || name.charAt(gap) == NormalizedText.HARD_GAP
+                        || name.findComma(gap) == gap);
     }
 
     /** {@code words} start with the given name. */

@@ -39,6 +39,9 @@ final class Phrases {
     /** Whether that name also matches after an edit or an omission. */
     private boolean isFuzzy;
 
+    /** Ends each phrase of that name. See {@link RemovedInitials}. */
+    private String suffix = "";
+
     private long remainingBytes;
 
     /** One item can expand to thousands of times its size, so the expansion ends when the phrases exceed {@code maxBytes}. */
@@ -153,7 +156,8 @@ final class Phrases {
         }
     }
 
-    private void addPhrase(String phrase) {
+    private void addPhrase(String markedPhrase) {
+        String phrase = suffix.isEmpty() ? markedPhrase : markedPhrase + suffix;
         if (!isTooLarge() && isNewVariant(phrase)) {
             phrases.add(phrase);
             remainingBytes -= PHRASE_OVERHEAD_BYTES + (long) Character.BYTES * phrase.length();
@@ -192,6 +196,15 @@ final class Phrases {
             return;
         }
         addParty(part, NameScope.TOKENS);
+        if (version.isAtLeast(MatchingVersion.V6)) {
+            DerivedNames.addWithoutInitials(part, (shortened, nameScope) -> {
+                suffix = match == NameMatch.FUZZY
+                        ? ""
+                        : RemovedInitials.fromName(part).encodeSuffix();
+                addParty(shortened, nameScope);
+                suffix = "";
+            });
+        }
         if (version.isAtLeast(MatchingVersion.V4)) {
             DerivedNames.forEachName(part, version, this::addParty);
         }
@@ -251,7 +264,11 @@ final class Phrases {
         if (!withoutDashes.equals(item)) {
             addReadings(field, withoutDashes);
         }
-        for (NormalizedText reading : NormalizedText.createReadings(item)) {
+        NormalizedText[] readings = NormalizedText.createReadings(item);
+        if (field == RuleField.PARTY && version.isAtLeast(MatchingVersion.V6)) {
+            readings = NormalizedText.addSpacedReadings(item, readings);
+        }
+        for (NormalizedText reading : readings) {
             if (reading.length() > 0 && field == RuleField.PARTY) {
                 addNameReading(reading);
                 if (version.isAtLeast(MatchingVersion.V6)) {

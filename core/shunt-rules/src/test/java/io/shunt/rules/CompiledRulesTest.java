@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CompiledRulesTest {
     @ParameterizedTest
-    @CsvSource({"V3, 121286942", "V4, -1517820728", "V5, -1985042120", "V6, 2030113032"})
+    @CsvSource({"V3, 121286942", "V4, -1517820728", "V5, -1985042120", "V6, -1043615582"})
     void encodingChangesOnlyTogetherWithFormatVersion(MatchingVersion version, int expectedChecksum) {
         var compiled = new CompiledRules(SCORERS, version, 0);
         new RandomRules(1).createRules(1_000).forEach(compiled::add);

@@ -11,6 +11,7 @@ import io.shunt.api.Rule;
 import io.shunt.api.Scan;
 import io.shunt.checker.NaiveMatcher;
 import io.shunt.testkit.KnownIssue;
+import java.net.URLEncoder;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,20 @@ class MatchingVersion6Test {
             tokens | Mörvik | MörvikAG, Berlin
             tokens | Quorvane Metals | QUORVANE METALSCOLTD
             missing | un_number | Packing instruction 965, section II
+            whole_name | Osvin P. Tarvelli | Osvin P.Q. Tarvelli
+            whole_name | Osvin P. Tarvelli | Tarvelli, Sheikh P. Osvin
+            whole_name | TARVELLI, Sheikh Osvin | Osvin Q. Tarvelli
+            tokens | Osvin P. Tarvelli | Osvin Tarvelli c/o Joris Q. Dijk
+            tokens | Ra'd O'Brien | O'Brien Ra'd
+            fuzzy | Dr. Ra'd O'Brien | Ra'd Peter O'Brien
+            fuzzy | Sa'id Tarvelli | Sa'id Ali Tarvelli
+            fuzzy | Sa'd A. Tarvelli | Sa'd Ali Tarvelli
+            whole_name | Dvořák | OOODvo??k
+            tokens | Velmaté | VelmatÃ©AG
+            tokens | Mörvik | Ｍ?ｒｖｉｋＬｔｄ
+            tokens | Velmatek | VelmatekGmÂ\u00adbH
+            tokens | Velmatek | =?utf-8?q?VelmatekGm?= =?utf-8?q?bH?=
+            tokens | Osvin Tarvelli | Osvin P. TarvelliLtd
             """)
     void matchesWhatVersion5Clears(String kind, String item, String text) {
         List<Rule> rules = List.of(createRule("rule", kind, item));
@@ -188,6 +205,11 @@ class MatchingVersion6Test {
             fuzzy | Jean-Pierre Dubois | Luc-Pierre Marie Dubois
             fuzzy | Imran Khan | I. Khan Metals
             fuzzy | Velmatek Bank Ltd | NorteBankLtd
+            tokens | Osvin P. Tarvelli | Tarvelli, Q. Osvin
+            tokens | Quorvane C Precision Machinery | Quorvane D Precision Machi
+            tokens | Jürgen P. Dvořák | J?rgen Q. Dvo??k
+            whole_name | Jürgen P. Müller | J?rgen Q. M?ller
+            fuzzy | J. R. Tarvelli | J. R.
             """)
     void clearsAnUnrelatedScan(String kind, String item, String text) {
         assertThat(findMatches(
@@ -371,14 +393,13 @@ class MatchingVersion6Test {
         assertThat(matches.getFirst()).contains("rule");
     }
 
-    /** A space between two single letters is soft, so the item is one word. */
     @Test
     void matchesAMiddleNameBetweenTwoApostrophizedNames() {
         List<Rule> rules = List.of(createRule("rule", "fuzzy", "Ra'd O'Brien"));
         List<List<String>> matches =
                 findMatches(rules, MatchingVersion.V6, List.of(createScanWith("fuzzy", "Ra'd Peter O'Brien")));
 
-        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
+        assertThat(matches.getFirst()).contains("rule");
     }
 
     /** Most national digits end in 0, so such a group is not read as a heading. */
@@ -391,11 +412,10 @@ class MatchingVersion6Test {
         KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).contains("rule"));
     }
 
-    /** Joined forms are separated before the field is repaired or folded. An item with the same legal form matches. */
     @ParameterizedTest
     @CsvSource({"Mörvik, M?rvikLtd", "Mörvik, MÃ¶rvikLtd", "Velmatek, VelmatekGm\u00adbH", "Velmatek, ＶｅｌｍａｔｅｋＧｍｂＨ"})
     void matchesADamagedNameThatIsJoinedToALegalForm(String item, String text) {
-        assertKnownFalseClear(item, text);
+        assertMatch(item, text);
     }
 
     @Test
@@ -409,14 +429,50 @@ class MatchingVersion6Test {
         assertKnownFalseClear(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
     }
 
-    /** The item and the field are both read without their initial. */
     @Test
     void clearsAWholeNameWithAnotherInitial() {
         List<Rule> rules = List.of(createRule("rule", "whole_name", "Vitamin C Labs"));
         List<List<String>> matches =
                 findMatches(rules, MatchingVersion.V6, List.of(createScanWith("whole_name", "Vitamin D Labs")));
 
-        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).isEmpty());
+        assertThat(matches.getFirst()).isEmpty();
+    }
+
+    @Test
+    void agreesWithTheCheckerOnInitialsAndDamagedJoinedForms() {
+        var random = new Random(Long.getLong("shunt.seed", 7));
+        Supplier<String> drawName = () -> drawText(random, "Osvin|Ra'd|Mörvik|Tarvelli,|Quorvane Precision", 1)
+                + drawText(random, " | | P. | Q | P.Q. | Ř. | Sheikh ", 1)
+                + drawText(random, "Velma|O'Brien|Dvořák|Osk P|Kjærné", 1);
+        List<UnaryOperator<String>> damages = List.of(
+                text -> text,
+                text -> text.replaceAll("[^ -~]", "?"),
+                text -> new String(text.getBytes(UTF_8), Charset.forName("windows-1252")),
+                text -> URLEncoder.encode(text, UTF_8).replace("+", "%20"),
+                text -> text.replace("m", "m\u00ad").replace("t", "\u200bt"),
+                text -> text.replace("G", "Ｇ").replace("L", "𝐋").replace("O", "Ｏ"));
+        List<Rule> rules = new ArrayList<>();
+        List<Scan> scans = new ArrayList<>();
+        while (rules.size() < 30) {
+            rules.add(createRule(
+                    "rule-" + (100 + rules.size()), drawText(random, "whole_name|tokens|fuzzy", 1), drawName.get()));
+            for (int count = 0; count < 3; count++) {
+                String text =
+                        drawText(random, "||OOO", 1) + drawName.get() + drawText(random, "|||Ltd|GmbH|AG|Ltd?", 1);
+                for (int round = 0; round < count; round++) {
+                    text = damages.get(random.nextInt(damages.size())).apply(text);
+                }
+                scans.add(createScanWith("tokens", text));
+            }
+        }
+        assertWidening(rules, scans);
+    }
+
+    private static void assertMatch(String item, String text) {
+        List<Rule> rules = List.of(createRule("rule", "tokens", item));
+
+        assertThat(findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", text))))
+                .containsExactly(List.of("rule"));
     }
 
     private static void assertKnownFalseClear(String item, String text) {

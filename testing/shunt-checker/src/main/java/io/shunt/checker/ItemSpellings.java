@@ -41,8 +41,10 @@ final class ItemSpellings {
 
     /** Returns the readings of each spelling of {@code item}. */
     static Stream<Text> parseKeyword(String item, int matchingVersion) {
-        return parseSpellings(NaiveDecodings.listDecodings(item, matchingVersion)
-                .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text))));
+        return parseSpellings(
+                NaiveDecodings.listDecodings(item, matchingVersion)
+                        .flatMap(text -> Stream.concat(Stream.of(text), BAR.splitAsStream(text))),
+                /* addsSpacedReadings= */ false);
     }
 
     /** Returns the readings that match only as a whole description. */
@@ -63,13 +65,15 @@ final class ItemSpellings {
     static Stream<PartyPattern> parseParty(String item, NameMatch match, int matchingVersion) {
         List<String> names = new ArrayList<>();
         List<String> wholeNames = new ArrayList<>();
+        List<PartyPattern> shortenedPatterns = new ArrayList<>();
         NaiveDecodings.listDecodings(item, matchingVersion)
                 .flatMap(ItemSpellings::listParts)
                 .forEach(part -> {
                     names.add(part);
                     if (matchingVersion >= 6) {
                         wholeNames.addAll(listSeparatedNames(part));
-                        addWithoutInitials(part, names, wholeNames);
+                        listPatternsWithoutInitials(part, match, matchingVersion)
+                                .forEach(shortenedPatterns::add);
                     }
                     for (String shortName : listShortNames(part)) {
                         if (!shortName.equals(part) && isName(shortName)) {
@@ -82,6 +86,12 @@ final class ItemSpellings {
                                     && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
                             .forEach(wholeNames::add);
                 });
+        return Stream.concat(listPatterns(names, wholeNames, match, matchingVersion), shortenedPatterns.stream())
+                .distinct();
+    }
+
+    private static Stream<PartyPattern> listPatterns(
+            List<String> names, List<String> wholeNames, NameMatch match, int matchingVersion) {
         List<Text> spellings = parseNames(names, matchingVersion).toList();
         List<Text> readings = addSpecificBareNames(spellings, matchingVersion).toList();
         List<Text> wholeSpellings = parseNames(wholeNames, matchingVersion).toList();
@@ -90,7 +100,8 @@ final class ItemSpellings {
                         listBareNames(wholeSpellings, matchingVersion),
                         listBareNames(spellings, matchingVersion).filter(NaiveAddressing::isGeneric))
                 .flatMap(texts -> texts);
-        List<Text> fuzzySpellings = parseNames(match == NameMatch.FUZZY ? names.stream() : Stream.empty())
+        List<Text> fuzzySpellings = parseNames(
+                        match == NameMatch.FUZZY ? names.stream() : Stream.empty(), matchingVersion)
                 .toList();
         return Stream.of(
                         readings.stream()
@@ -108,11 +119,12 @@ final class ItemSpellings {
                                                 .filter(_ -> matchingVersion >= 6)
                                                 .flatMap(ItemSpellings::listSparseCuts))
                                 .map(text -> new PartyPattern(text, Scope.WHOLE_NAME)))
-                .flatMap(patterns -> patterns)
-                .distinct();
+                .flatMap(patterns -> patterns);
     }
 
-    private static void addWithoutInitials(String part, List<String> names, List<String> wholeNames) {
+    private static Stream<PartyPattern> listPatternsWithoutInitials(String part, NameMatch match, int matchingVersion) {
+        List<String> names = new ArrayList<>();
+        List<String> wholeNames = new ArrayList<>();
         String rest = NaiveAddressing.removeInitials(part);
         Text core = PartyName.findCore(Text.parsePlain(rest));
         int removedCount =
@@ -122,6 +134,9 @@ final class ItemSpellings {
                 && PartyName.findCore(Text.parsePlain(part)).getLength() - core.getLength() == removedCount) {
             (hasSeveralWords(rest) && !NaiveAddressing.hasOnlyCommonWords(core) ? names : wholeNames).add(rest);
         }
+        Set<String> initials = match == NameMatch.FUZZY ? Set.of() : NaiveAddressing.listRemovedInitials(part);
+        return listPatterns(names, wholeNames, match, matchingVersion)
+                .map(pattern -> new PartyPattern(pattern.name(), pattern.scope(), initials));
     }
 
     private static List<String> listSeparatedNames(String part) {
@@ -212,15 +227,18 @@ final class ItemSpellings {
     }
 
     private static Stream<Text> parseNames(List<String> names, int matchingVersion) {
-        return parseNames(names.stream()
-                .flatMap(name -> matchingVersion >= 5
-                        ? NaiveWordVariants.listSpellings(name, matchingVersion)
-                        : Stream.of(name)));
+        return parseNames(
+                names.stream()
+                        .flatMap(name -> matchingVersion >= 5
+                                ? NaiveWordVariants.listSpellings(name, matchingVersion)
+                                : Stream.of(name)),
+                matchingVersion);
     }
 
-    private static Stream<Text> parseNames(Stream<String> names) {
+    private static Stream<Text> parseNames(Stream<String> names, int matchingVersion) {
         return parseSpellings(
-                names.flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))));
+                names.flatMap(text -> Stream.of(text, ABBREVIATION.matcher(text).replaceAll("-"))),
+                /* addsSpacedReadings= */ matchingVersion >= 6);
     }
 
     private static boolean hasSeveralWords(String name) {
@@ -229,12 +247,14 @@ final class ItemSpellings {
                 || core.characters().codePoints().filter(Reading::isUnspaced).count() >= 3;
     }
 
-    private static Stream<Text> parseSpellings(Stream<String> spellings) {
+    private static Stream<Text> parseSpellings(Stream<String> spellings, boolean addsSpacedReadings) {
         return spellings
                 .distinct()
                 .flatMap(ItemSpellings::expandHanVariants)
                 .flatMap(Text::expandKanaDashes)
-                .flatMap(spelling -> Text.parseReadings(spelling).stream())
+                .flatMap(spelling -> Stream.concat(
+                        Text.parseReadings(spelling).stream(),
+                        addsSpacedReadings ? Text.parseSpacedReadings(spelling) : Stream.empty()))
                 .distinct();
     }
 

@@ -1,10 +1,14 @@
 package io.shunt.checker;
 
+import com.ibm.icu.text.Normalizer2;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Implements "Initials" and "Forms of address" of docs/matching-specification.md. */
@@ -26,10 +30,12 @@ final class NaiveAddressing {
     private static final Pattern FINAL_INITIALS =
             Pattern.compile("(?<=%s)\\h+(?:%s)?[\\p{Ll}\\p{Lu}]\\.?(?=\\h*\\z)".formatted(WORD_END, INITIAL));
     private static final Pattern WORD = Pattern.compile("[A-Za-z\\xC0-\\x{1FFF}]+");
-    private static final Pattern JOINED_LEADING_FORM = Pattern.compile("(?i)([cop]?jsc|llc|[oz]ao|ooo)(.{5,})");
-    private static final Pattern JOINED_TRAILING_FORM = Pattern.compile(
-            "(.{5,}?)((?i:(?:sdn)?bhd|[cop]?jsc|(?:co|pte|pty|pvt)?ltd|corp|doo|fzco|fze|gmbh|inc|kft|limited|llc|llp|ltda"
-                    + "|[oz]ao|ooo|plc|sarl|srl|sro)|(?<=[a-z])(?:AB|AG|AS|BV|Co|KG|NV|Oy|SA|SAS|SpA))");
+    private static final String JOINED_NAME = "[[A-Za-z?\\x80-\\uD7FF\\uE000-\\uFFFF]&&[^\\h]]{5}";
+    private static final Pattern JOINED_LEADING_FORM =
+            Pattern.compile("(?i:[cop]?jsc|llc|[oz]ao|ooo)(?=" + JOINED_NAME + ")");
+    private static final Pattern JOINED_TRAILING_FORM = Pattern.compile("(?<=" + JOINED_NAME + ")"
+            + "(?:(?i:(?:sdn)?bhd|[cop]?jsc|(?:co|pte|pty|pvt)?ltd|corp|doo|fzco|fze|gmbh|inc|kft|limited|llc|llp|ltda"
+            + "|[oz]ao|ooo|plc|sarl|srl|sro)|(?<!\\p{Lu})(?:AB|AG|AS|BV|Co|KG|NV|Oy|SA|SAS|SpA))");
 
     private static final Set<String> PREFIXES =
             PartyName.foldWords(List.of(WordLists.TITLES, WordLists.FURTHER_TITLES));
@@ -37,22 +43,64 @@ final class NaiveAddressing {
 
     private NaiveAddressing() {}
 
-    /** Returns a shipper or consignee, and from version 6 also its text and its unfolded form without initials. */
-    static Stream<String> listFieldTexts(String field, int version) {
-        if (version < 6) {
-            return Stream.of(field);
-        }
+    /** Returns a shipper or consignee, and its further spellings if they have decodings and patterns too. */
+    static Stream<String> listGuessedTexts(String field, int version, boolean omitsInitials) {
         return Stream.concat(
-                Stream.of(field),
-                Stream.of(field, NaiveEscapes.unfoldText(field))
-                        .distinct()
-                        .map(NaiveEscapes::unescapeText)
-                        .flatMap(text -> Stream.of(removeInitials(text)).filter(rest -> !rest.equals(text))));
+                Stream.of(field), listSpellings(field, version, omitsInitials).filter(_ -> field.length() <= 256));
     }
 
-    /** {@code text} is one of {@link #listFieldTexts}. */
-    static boolean hasGuesses(String field, String text) {
-        return text.equals(field) || field.length() <= 256;
+    /** Returns the spellings of a shipper or consignee that have readings. */
+    static Stream<String> listReadTexts(String field, int version, boolean omitsInitials) {
+        if (version < 6) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                listSpellings(field, version, omitsInitials),
+                Stream.concat(NaiveDecodings.listDecodings(field, version), listShortenedTexts(field, omitsInitials))
+                        .map(NaiveAddressing::simplifyText)
+                        .flatMap(NaiveAddressing::listSeparatedForms));
+    }
+
+    private static Stream<String> listSpellings(String field, int version, boolean omitsInitials) {
+        if (version < 6) {
+            return Stream.empty();
+        }
+        String text = NaiveEscapes.unescapeText(field);
+        return Stream.concat(
+                        listShortenedTexts(field, omitsInitials),
+                        Stream.of(text, simplifyText(text)).flatMap(NaiveAddressing::listSeparatedForms))
+                .distinct();
+    }
+
+    private static Stream<String> listShortenedTexts(String field, boolean omitsInitials) {
+        return Stream.of(field, NaiveEscapes.unfoldText(field))
+                .filter(_ -> omitsInitials)
+                .distinct()
+                .map(NaiveEscapes::unescapeText)
+                .flatMap(text -> Stream.of(removeInitials(text)).filter(rest -> !rest.equals(text)));
+    }
+
+    private static String simplifyText(String text) {
+        return text.codePoints()
+                .filter(codePoint -> !Reading.INVISIBLE.contains(codePoint))
+                .mapToObj(codePoint -> {
+                    String letter = Character.toString(codePoint);
+                    String parts = Normalizer2.getNFKDInstance().normalize(letter);
+                    return codePoint >= 0x2000 && Character.isLetter(codePoint) && parts.matches("\\p{ASCII}+")
+                            ? parts
+                            : letter;
+                })
+                .collect(Collectors.joining());
+    }
+
+    /** Returns the tokens of one code unit that {@link #removeInitials} removes. */
+    static Set<String> listRemovedInitials(String name) {
+        List<String> tokens = Text.parsePlain(name).listTokens();
+        List<String> keptTokens = Text.parsePlain(removeInitials(name)).listTokens();
+        return tokens.stream()
+                .filter(token -> token.length() == 1
+                        && Collections.frequency(tokens, token) > Collections.frequency(keptTokens, token))
+                .collect(Collectors.toSet());
     }
 
     static String removeInitials(String name) {
@@ -66,21 +114,26 @@ final class NaiveAddressing {
         return String.join(",", sections);
     }
 
-    /** Returns the text that "Joined legal forms" defines, if the field has one. */
-    static Stream<String> listSeparatedForms(String field, int version) {
-        String text = NaiveEscapes.unescapeText(field);
-        return Stream.of(WORD.matcher(text).replaceAll(word -> separateForms(word.group())))
-                .filter(separated -> version >= 6 && !separated.equals(text));
+    /** Returns the text that "Joined legal forms" defines, if {@code text} has such a form. */
+    private static Stream<String> listSeparatedForms(String text) {
+        return Stream.of(WORD.matcher(text).replaceAll(word -> separateForms(text, word.start(), word.end())))
+                .filter(separated -> !separated.equals(text));
     }
 
-    private static String separateForms(String word) {
-        Matcher leading = JOINED_LEADING_FORM.matcher(word);
-        Matcher trailing = JOINED_TRAILING_FORM.matcher(word);
-        int start = leading.matches() ? leading.start(2) : 0;
-        int end = trailing.matches() ? trailing.end(1) : word.length();
-        return (start > 0 ? " " + word.substring(0, start) + " " : "")
-                + word.substring(start, end)
-                + (end < word.length() ? " " + word.substring(end) + " " : "");
+    private static String separateForms(String text, int wordStart, int wordEnd) {
+        Matcher leading = JOINED_LEADING_FORM.matcher(text).region(wordStart, text.length());
+        int start = leading.lookingAt() ? leading.end() : wordStart;
+        int end = IntStream.range(start, wordEnd)
+                .filter(offset -> JOINED_TRAILING_FORM
+                        .matcher(text)
+                        .region(offset, wordEnd)
+                        .useTransparentBounds(true)
+                        .matches())
+                .findFirst()
+                .orElse(wordEnd);
+        return (start > wordStart ? " " + text.substring(wordStart, start) + " " : "")
+                + text.substring(start, end)
+                + (end < wordEnd ? " " + text.substring(end, wordEnd) + " " : "");
     }
 
     static boolean isSuffix(Text text) {

@@ -25,7 +25,7 @@ final class NaiveFuzzyNames {
         if (words.size() <= 6
                 && words.stream().noneMatch(word -> isListed(word, WordLists.ORGANIZATION_WORDS))
                 && reading.characters().chars().noneMatch(Character::isDigit)
-                && !PartyName.hasCommonFormOrConjunction(reading)) {
+                && !PartyName.hasCommonFormOrConjunction(reading, version)) {
             if (reading.hasComma()) {
                 List<Text> sections = reading.splitAtCommas();
                 addInvertedForms(

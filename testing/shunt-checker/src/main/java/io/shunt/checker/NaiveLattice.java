@@ -52,14 +52,11 @@ final class NaiveLattice {
     }
 
     /** Returns the lattice of a shipper or consignee, if it has one. */
-    static List<NaiveLattice> parseName(String field, int version) {
+    static List<NaiveLattice> parseName(String field, int version, boolean omitsInitials) {
         boolean mayBeCut = field.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
         Stream<String> cutTexts = mayBeCut ? Stream.of(NaiveDecodings.removeCutEnd(field)) : Stream.empty();
         return parseTexts(
-                Stream.concat(
-                                NaiveAddressing.listFieldTexts(field, version)
-                                        .filter(text -> NaiveAddressing.hasGuesses(field, text)),
-                                cutTexts)
+                Stream.concat(NaiveAddressing.listGuessedTexts(field, version, omitsInitials), cutTexts)
                         .distinct(),
                 version,
                 mayBeCut);

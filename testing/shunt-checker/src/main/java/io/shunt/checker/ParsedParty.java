@@ -1,6 +1,7 @@
 package io.shunt.checker;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,21 +15,48 @@ record ParsedParty(
         List<Text> truncatedReadings,
         List<NaiveLattice> lattices,
         int version) {
-    private static final VersionedParser<NaiveLattice> LATTICES = new VersionedParser<>(NaiveLattice::parseName);
-    private static final VersionedParser<Text> READINGS = new VersionedParser<>(PartyName::parseField);
-    private static final VersionedParser<Text> TRUNCATED_READINGS =
-            new VersionedParser<>(PartyName::parseTruncatedField);
+    private static final Parsers ALL_SPELLINGS = new Parsers(/* omitsInitials= */ true);
+    private static final Parsers SPELLINGS_WITH_INITIALS = new Parsers(/* omitsInitials= */ false);
+
+    private record Parsers(
+            VersionedParser<Text> readings,
+            VersionedParser<Text> truncatedReadings,
+            VersionedParser<NaiveLattice> lattices) {
+        Parsers(boolean omitsInitials) {
+            this(
+                    new VersionedParser<>((text, version) -> PartyName.parseField(text, version, omitsInitials)),
+                    new VersionedParser<>(
+                            (text, version) -> PartyName.parseTruncatedField(text, version, omitsInitials)),
+                    new VersionedParser<>((text, version) -> NaiveLattice.parseName(text, version, omitsInitials)));
+        }
+    }
 
     static ParsedParty parse(@Nullable String text, int version) {
+        return parse(text, version, ALL_SPELLINGS);
+    }
+
+    private static ParsedParty parse(@Nullable String text, int version, Parsers parsers) {
         boolean mayBeTruncated = text != null && text.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
         boolean fillsNarrowLabel = text != null && text.length() >= 20 && version >= 6;
         return new ParsedParty(
                 text,
-                READINGS.parseField(text, version),
+                parsers.readings.parseField(text, version),
                 mayBeTruncated || fillsNarrowLabel
-                        ? (mayBeTruncated ? TRUNCATED_READINGS : READINGS).parseField(text, version)
+                        ? (mayBeTruncated ? parsers.truncatedReadings : parsers.readings).parseField(text, version)
                         : List.of(),
-                LATTICES.parseField(text, version),
+                parsers.lattices.parseField(text, version),
                 version);
+    }
+
+    /** Returns the spellings that are compared with a name from which {@code itemInitials} were removed. */
+    ParsedParty selectSpellings(Set<String> itemInitials) {
+        if (text == null || itemInitials.isEmpty()) {
+            return this;
+        }
+        Set<String> initials =
+                NaiveAddressing.listRemovedInitials(NaiveEscapes.unescapeText(NaiveEscapes.unfoldText(text)));
+        return initials.containsAll(itemInitials) || itemInitials.containsAll(initials)
+                ? this
+                : parse(text, version, SPELLINGS_WITH_INITIALS);
     }
 }

@@ -41,23 +41,21 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
     private static final Set<String> SUFFIXES = foldWords(List.of(WordLists.SUFFIXES));
 
     /** Returns the readings of a shipper or consignee, and those with a comma also stripped. */
-    static List<Text> parseField(String source, int version) {
-        return addStrippedReadings(Text.parseTexts(listGuesses(source, version)));
+    static List<Text> parseField(String source, int version, boolean omitsInitials) {
+        return addStrippedReadings(Text.parseTexts(listGuesses(source, version, omitsInitials)));
     }
 
-    private static Stream<String> listGuesses(String source, int version) {
+    private static Stream<String> listGuesses(String source, int version, boolean omitsInitials) {
         return Stream.concat(
-                NaiveAddressing.listFieldTexts(source, version)
-                        .flatMap(text -> NaiveAddressing.hasGuesses(source, text)
-                                ? NaiveDecodings.listDecodingsAndGuesses(text, version)
-                                : Stream.of(text)),
-                NaiveAddressing.listSeparatedForms(source, version));
+                NaiveAddressing.listGuessedTexts(source, version, omitsInitials)
+                        .flatMap(text -> NaiveDecodings.listDecodingsAndGuesses(text, version)),
+                NaiveAddressing.listReadTexts(source, version, omitsInitials));
     }
 
     /** Returns the readings that a truncated name is compared with. */
-    static List<Text> parseTruncatedField(String source, int version) {
-        return addStrippedReadings(Text.parseTexts(
-                Stream.concat(listGuesses(source, version), NaiveDecodings.listCutTexts(source, version))));
+    static List<Text> parseTruncatedField(String source, int version, boolean omitsInitials) {
+        return addStrippedReadings(Text.parseTexts(Stream.concat(
+                listGuesses(source, version, omitsInitials), NaiveDecodings.listCutTexts(source, version))));
     }
 
     private static List<Text> addStrippedReadings(List<Text> readings) {
@@ -148,8 +146,13 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                                 field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
     }
 
-    static boolean hasCommonFormOrConjunction(Text reading) {
-        return locateForms(reading, COMMON, COMMON).getCore().getLength() < reading.getLength()
+    static boolean hasCommonFormOrConjunction(Text reading, int version) {
+        PartyName name = locateForms(reading, COMMON, COMMON);
+        return Stream.concat(name.starts.stream(), name.ends.stream())
+                        .filter(offset -> offset > 0 && offset < reading.getLength())
+                        .anyMatch(offset -> version < 6
+                                || reading.hardGaps().get(offset)
+                                || reading.commas().get(offset))
                 || findFirstConjunction(reading) < reading.getLength();
     }
 

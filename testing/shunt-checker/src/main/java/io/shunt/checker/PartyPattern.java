@@ -1,9 +1,10 @@
 package io.shunt.checker;
 
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A variant of a {@code party} item, and how much of a field it must cover. */
-record PartyPattern(Text name, Scope scope) {
+record PartyPattern(Text name, Scope scope, Set<String> removedInitials) {
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
 
     enum Scope {
@@ -17,11 +18,20 @@ record PartyPattern(Text name, Scope scope) {
         UNSPACED
     }
 
+    PartyPattern(Text name, Scope scope) {
+        this(name, scope, Set.of());
+    }
+
     int getMinEditedLength() {
         return scope == Scope.EDITED_SHORT_WORD ? 3 : 5;
     }
 
     boolean matches(ParsedParty field) {
+        return matchesSpelling(field)
+                && (removedInitials.isEmpty() || matchesSpelling(field.selectSpellings(removedInitials)));
+    }
+
+    private boolean matchesSpelling(ParsedParty field) {
         return matchesReading(field) || field.lattices().stream().anyMatch(lattice -> lattice.hasParty(this));
     }
 

@@ -58,6 +58,26 @@ record Text(
         return plain.equals(visual) ? List.of(splitTokens(plain)) : List.of(splitTokens(plain), splitTokens(visual));
     }
 
+    /** Returns the readings in which whitespace is a hard gap unless both words beside it have only tokens of one code point. */
+    static Stream<Text> parseSpacedReadings(String source) {
+        return Stream.of(Reading.PLAIN, Reading.VISUAL).map(reading -> {
+            String folded = reading.foldText(source);
+            Text text = splitTokens(folded);
+            int offset = 0;
+            for (String spelling : folded.split(" ", -1)) {
+                Text word = splitTokens(spelling);
+                if (word.countTokens() < word.characters.codePoints().count()) {
+                    text.hardGaps.set(offset);
+                    text.hardGaps.set(offset + word.getLength());
+                }
+                offset += word.getLength();
+            }
+            text.hardGaps.clear(0);
+            text.hardGaps.clear(offset);
+            return text;
+        });
+    }
+
     static Text parsePlain(String source) {
         return splitTokens(Reading.PLAIN.foldText(source));
     }
