@@ -1,6 +1,9 @@
 package io.shunt.cli;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -11,20 +14,26 @@ import io.shunt.api.Scan;
 import io.shunt.api.ScreenRequest;
 import io.shunt.api.SweepRequest;
 import io.shunt.api.Verdict;
+import io.shunt.checker.StandInScore;
 import io.shunt.client.ShuntClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares queries that are replanned at each checkpoint with the same queries under a policy that never replans. */
+/**
+ * Compares queries that are replanned at each checkpoint with the same queries under {@code static}. That policy can still revise a
+ * plan on a busy machine, so its rows are compared with the specified ones.
+ */
 class ForcedReplanIT {
     private static final String STATIC_POLICY = "policy: \"static\"";
 
@@ -51,7 +60,7 @@ class ForcedReplanIT {
     private static QueryResult expectedSweep;
 
     @BeforeAll
-    static void runWithoutReplans() throws Exception {
+    static void runWithoutForcedReplans() throws Exception {
         List<Rule> rules = List.of(
                 TestCluster.IVORY_RULE,
                 new Rule(
@@ -60,17 +69,44 @@ class ForcedReplanIT {
                         "",
                         Conditions.builder().minScore(700).minWeightG(100L).build()));
         ShuntClient client = CLUSTER.getClient();
-        TestCluster.publishRules(client, rules);
+        long ruleVersion = TestCluster.publishRules(client, rules);
         client.store(SCANS, TestCluster.TIMEOUT).get();
         expectedScreen = screen(client);
         expectedSweep = sweep(client);
         staticClusterFile = Files.readString(getClusterFile());
 
-        assertThat(expectedScreen.replanCount() + expectedSweep.replanCount()).isZero();
-        assertThat(expectedSweep.rows())
-                .hasSize(SCANS.size())
-                .extracting(ResultRow::verdict)
-                .contains(Verdict.values());
+        assertSpecifiedResult(expectedScreen, ruleVersion);
+        assertSpecifiedResult(expectedSweep, ruleVersion);
+    }
+
+    private static void assertSpecifiedResult(QueryResult result, long ruleVersion) {
+        assertThat(result.ruleVersion()).isEqualTo(ruleVersion);
+        assertThat(result.rows())
+                .extracting(
+                        ResultRow::station, ResultRow::id, ResultRow::verdict, ResultRow::ruleIds, ResultRow::scores)
+                .containsExactlyInAnyOrderElementsOf(
+                        SCANS.stream().map(ForcedReplanIT::computeExpectedRow).toList());
+        assertThat(result.verdictCounts())
+                .containsOnlyKeys(Verdict.values())
+                .isEqualTo(result.rows().stream().collect(groupingBy(ResultRow::verdict, counting())));
+        assertThat(result.ruleCounts())
+                .isEqualTo(result.rows().stream()
+                        .flatMap(row -> row.ruleIds().stream())
+                        .collect(groupingBy(ruleId -> ruleId, counting())));
+    }
+
+    private static Tuple computeExpectedRow(Scan scan) {
+        int score = StandInScore.forName(Conditions.DEFAULT_SCORER).score(scan);
+        List<String> ruleIds = new ArrayList<>();
+        if (scan.description().contains("ivory")) {
+            ruleIds.add("ivory");
+        }
+        if (score >= 700 && scan.weightG() >= 100) {
+            ruleIds.add("risky");
+        }
+        Verdict verdict =
+                ruleIds.contains("ivory") ? Verdict.BLOCK : ruleIds.isEmpty() ? Verdict.CLEAR : Verdict.INSPECT;
+        return tuple(scan.station(), scan.id(), verdict, ruleIds, Map.of(Conditions.DEFAULT_SCORER, score));
     }
 
     @ParameterizedTest
