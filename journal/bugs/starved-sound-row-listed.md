@@ -29,3 +29,5 @@ The charge therefore stays for a query without `on_score_error: list`, which has
 While an awaited overdue call waits for a future, its process takes a thread dump every 20 ms.
 
 **Tests.** `ScorerFailureTest.listsNoSoundRowThatACpuLimitDelays`, `ScorerSandboxTest.listsNoSoundIsolatedRowThatACpuLimitDelays` and `ProcessSandboxTest.countsNoWaitInTheQueueOfAScorersExecutorAsOwnTime`.
+What remains has expected failures in `ScorerFailureTest` and `ProcessSandboxTest`. Sampling the background tasks again at later idle times was considered and not built: a task that a
+call has left running would then hide later tasks of the same method on its thread, and the sound rows that wait for those would be listed.

@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.Request;
 import io.shunt.protocol.wire.Response;
 import io.shunt.protocol.wire.ResultSummary;
 import io.shunt.protocol.wire.ScreenQuery;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.StandInScorer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -175,6 +176,29 @@ class ScorerFailureTest {
                 .isEqualTo("DEADLINE_EXCEEDED");
         assertThat(cluster.await(screenListingFailures(3_000)).getResult().getFailedRowsCount())
                 .isOne();
+    }
+
+    /** Known issue. See journal/bugs/starved-sound-row-listed.md. */
+    @Test
+    void listsASpinningRowOnAFractionOfACoreForTheFirstQuery() {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
+        cluster.beforeScoring = (scan, processor) -> processor.spin(isPoison(scan) ? STALL_NANOS : 0);
+
+        String code = cluster.await(screenListingFailures(3_000)).getFailure().getCode();
+
+        KnownIssue.expectFailure("DEADLINE_EXCEEDED", () -> assertThat(code).isEmpty());
+    }
+
+    /** Known issue. The row needs 45% of the query's time, and gets less. See journal/bugs/starved-sound-row-listed.md. */
+    @Test
+    void blamesNoSoundRowThatACpuLimitDelays() {
+        cluster.workers.values().forEach(worker -> worker.node.getLoop().setCpuLimit(0.4));
+        long callNanos = (long) (MILLISECONDS.toNanos(1_350) / 0.4);
+        cluster.beforeScoring = (scan, processor) -> processor.spin(isPoison(scan) ? callNanos : 0);
+
+        String code = cluster.await(cluster.screen(SCANS, 3_000)).getFailure().getCode();
+
+        KnownIssue.expectFailure("SCORER_FAILED", () -> assertThat(code).isEqualTo("DEADLINE_EXCEEDED"));
     }
 
     private long screenListingFailures(long deadlineMillis) {

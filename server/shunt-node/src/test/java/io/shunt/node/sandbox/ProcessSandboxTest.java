@@ -14,6 +14,7 @@ import io.shunt.node.config.ScorerConfig;
 import io.shunt.node.fault.ScorerFaults;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.runtime.OwnTime;
+import io.shunt.testkit.KnownIssue;
 import io.shunt.worker.StandInScorer;
 import io.shunt.worker.scoring.BatchResult;
 import io.shunt.worker.scoring.BatchRunner.CallState;
@@ -246,11 +247,12 @@ class ProcessSandboxTest {
         }
     }
 
-    @Test
-    void countsNoWaitInTheQueueOfAScorersExecutorAsOwnTime() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"runAsync", "thenRunAsync"})
+    void countsNoWaitInTheQueueOfAScorersExecutorAsOwnTime(String methodName) throws IOException {
         try (ProcessSandbox sandbox =
                 openSandbox(ScorerConfig.createForClass("risk", ExecutorScorer.class.getName(), List.of(), Map.of()))) {
-            ScorerProcess.PendingBatch served = sendBatch(sandbox, new CompletableFuture<>(), "hangs");
+            ScorerProcess.PendingBatch served = sendBatch(sandbox, new CompletableFuture<>(), methodName);
             var _ = served.truncateBatch();
             assertThat(waitUntil(() -> served.getOwnNanos() > 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
                     .isTrue();
@@ -283,6 +285,50 @@ class ProcessSandboxTest {
         }
     }
 
+    /** Known issue. See journal/bugs/starved-sound-row-listed.md. */
+    @Test
+    void countsTheWaitOfEachCallBesideABackgroundTaskThatStartedLate() throws IOException {
+        try (ProcessSandbox sandbox =
+                openSandbox(ScorerConfig.createForClass("risk", LateTaskScorer.class.getName(), List.of(), Map.of()))) {
+            Path markerFile = directory.resolve("started");
+            ScorerProcess.PendingBatch first = sendBatch(sandbox, new CompletableFuture<>(), markerFile.toString());
+            var _ = first.truncateBatch();
+            assertThat(waitUntil(() -> Files.exists(markerFile), TIMEOUT)).isTrue();
+            ScorerProcess.PendingBatch second = sendBatch(sandbox, new CompletableFuture<>(), "second");
+            var _ = second.truncateBatch();
+            assertThat(waitUntil(
+                            () -> second.getCallState() == CallState.BLOCKED
+                                    || second.getOwnNanos() > SECONDS.toNanos(5),
+                            TIMEOUT))
+                    .isTrue();
+            long firstNanos = first.getOwnNanos();
+            long secondNanos = second.getOwnNanos();
+
+            assertThat(waitUntil(() -> first.getOwnNanos() > firstNanos + 10 * OwnTime.INTERVAL_NANOS, TIMEOUT))
+                    .isTrue();
+
+            KnownIssue.expectFailure(
+                    "own time",
+                    () -> assertThat(second.getOwnNanos() - secondNanos)
+                            .as("own time")
+                            .isGreaterThan(5 * OwnTime.INTERVAL_NANOS));
+        }
+    }
+
+    /** No response ever arrives. A row that names a file starts a background task, which creates that file. */
+    public static final class LateTaskScorer implements Scorer {
+        @Override
+        public int score(Scan scan) {
+            if (scan.parcel().startsWith("/")) {
+                var _ = Executors.newSingleThreadExecutor().submit(() -> {
+                    Files.createFile(Path.of(scan.parcel()));
+                    return new CompletableFuture<Integer>().join();
+                });
+            }
+            return scan.parcel().equals("CONTROL") ? 0 : new CompletableFuture<Integer>().join();
+        }
+    }
+
     /** No response ever arrives. */
     public static final class RemoteScorer implements Scorer {
         public RemoteScorer() {
@@ -300,22 +346,24 @@ class ProcessSandboxTest {
         }
     }
 
-    /** Runs every row except the control row on one thread of its own. */
+    /** Runs every row except the control row on one thread of its own. A row that names the method that submits it hangs. */
     public static final class ExecutorScorer implements Scorer {
         private final Executor executor = Executors.newSingleThreadExecutor();
 
         @Override
         public int score(Scan scan) {
-            if (!scan.parcel().equals("CONTROL")) {
-                CompletableFuture.completedFuture(0)
-                        .thenRunAsync(
-                                () -> {
-                                    while (scan.parcel().equals("hangs")) {
-                                        LockSupport.parkNanos(SECONDS.toNanos(1));
-                                    }
-                                },
-                                executor)
-                        .join();
+            Runnable task = () -> {
+                while (scan.parcel().endsWith("Async")) {
+                    LockSupport.parkNanos(SECONDS.toNanos(1));
+                }
+            };
+            switch (scan.parcel()) {
+                case "CONTROL" -> {}
+                case "thenRunAsync" ->
+                    CompletableFuture.completedFuture(0)
+                            .thenRunAsync(task, executor)
+                            .join();
+                default -> CompletableFuture.runAsync(task, executor).join();
             }
             return 0;
         }
