@@ -66,8 +66,8 @@ final class JoinLedger implements MessageFilter {
     /**
      * Returns the required join time from {@code startNanos} to {@code deadlineNanos} of one sweep, as a share of the
      * capacity of all join workers. It consists of the joins that finished in that interval, and of those that this
-     * sweep still lacked. It leaves out repeated joins, those for a version that a rerun had replaced, and those of
-     * sweeps with a later deadline.
+     * sweep still lacked. It leaves out repeated joins, those for a version that a rerun replaces, and those of
+     * queries with a later deadline, so no schedule can do with less.
      */
     double computeJoinLoad(long startNanos, long deadlineNanos) {
         SentQuery sweep = findQuery(/* isSweep= */ true, deadlineNanos);
@@ -75,18 +75,20 @@ final class JoinLedger implements MessageFilter {
             return 0; // The client never sent the sweep.
         }
         Set<RowJoin> seenJoins = new HashSet<>();
+        List<FinishedJoin> finishedJoins = joins.stream()
+                .takeWhile(join -> join.endNanos() <= deadlineNanos)
+                .toList();
         Map<Long, Long> newestVersionByDeadline = new HashMap<>();
+        finishedJoins.forEach(join -> newestVersionByDeadline.merge(
+                findQuery(join).deadlineNanos(), join.sent().task().getRuleVersion(), Math::max));
         Set<ByteString> knownPayloads = new HashSet<>();
         double requiredNanos = 0;
-        for (FinishedJoin join : joins) {
-            if (join.endNanos() > deadlineNanos) {
-                break;
-            }
+        for (FinishedJoin join : finishedJoins) {
             Task task = join.sent().task();
-            SentQuery query = findQuery(task.getSweep(), join.sent().sentNanos() + task.getTimeoutNanos());
-            long newestVersion = newestVersionByDeadline.merge(query.deadlineNanos(), task.getRuleVersion(), Math::max);
-            boolean couldWait = task.getSweep() && query.deadlineNanos() > sweep.deadlineNanos();
-            boolean isRequired = !couldWait && (dropsCancellations || task.getRuleVersion() == newestVersion);
+            SentQuery query = findQuery(join);
+            boolean isReplaced =
+                    task.getRuleVersion() < newestVersionByDeadline.getOrDefault(query.deadlineNanos(), 0L);
+            boolean isRequired = query.deadlineNanos() <= sweep.deadlineNanos() && (dropsCancellations || !isReplaced);
             for (ByteString payload : join.getPayloads()) {
                 knownPayloads.add(payload);
                 boolean isFirst = seenJoins.add(new RowJoin(query.deadlineNanos(), task.getRuleVersion(), payload));
@@ -113,6 +115,11 @@ final class JoinLedger implements MessageFilter {
         return requiredNanos / (coreCount * (deadlineNanos - startNanos));
     }
 
+    private SentQuery findQuery(FinishedJoin join) {
+        Task task = join.sent().task();
+        return findQuery(task.getSweep(), join.sent().sentNanos() + task.getTimeoutNanos());
+    }
+
     /** A task names no query, but has its deadline, apart from a few milliseconds. Returns the query's first request. */
     private SentQuery findQuery(boolean isSweep, long deadlineNanos) {
         List<SentQuery> candidates = queries.stream()
@@ -128,8 +135,7 @@ final class JoinLedger implements MessageFilter {
     }
 
     private double getJoinNanos(ByteString payload) {
-        return workload.cost().joinNanos() * ScanCodec.locateFields(payload).getCostFactor()
-                + Hardware.ROW_BLOCK_CPU_NANOS;
+        return workload.cost().joinNanos() * ScanCodec.locateFields(payload).getCostFactor();
     }
 
     private record SentQuery(Request request, long deadlineNanos) {

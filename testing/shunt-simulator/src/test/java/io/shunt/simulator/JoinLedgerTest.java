@@ -28,7 +28,7 @@ class JoinLedgerTest {
     private static final int ROW_COUNT = 10;
     private static final long TIMEOUT_MILLIS = 2_000;
     private static final Workload WORKLOAD = WorkloadParser.parse(
-            RandomWorkload.drawJson(1), Map.of("cluster.rule", "1", "cluster.mixed", "0", "cost.join_us", "49990"));
+            RandomWorkload.drawJson(1), Map.of("cluster.rule", "1", "cluster.mixed", "0", "cost.join_us", "50000"));
 
     private JoinLedger ledger = createLedger(/* dropsCancellations= */ false);
     private long nowMillis;
@@ -66,7 +66,7 @@ class JoinLedgerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 0.275", "true, 0.5"})
+    @CsvSource({"false, 0.25", "true, 0.5"})
     void countsReplacedAttemptOnlyIfCancellationsAreDropped(boolean dropsCancellations, double expectedLoad) {
         ledger = createLedger(dropsCancellations);
         long missed = sendSweep();
