@@ -80,7 +80,7 @@ class BackupTest {
         assertThat(pin.topology().findGrant(GRANT.getTokenHash())).isNull();
         assertThat(cluster.callSuccessfully(KEYED_CHANGE).getVersion()).isEqualTo(1);
         cluster.runUntil(() -> cluster.workerById.get("rule-0").findMatcher(3, pin.contentHash()) != null);
-        assertThat(cluster.upsert("next")).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
+        assertThat(cluster.upsert("next")).isEqualTo(assertClockFloor(pin) + 1);
     }
 
     @Test
@@ -116,8 +116,31 @@ class BackupTest {
                 .build()
                 .toByteString()));
 
-        assertThat(cluster.pin("coordinator-1").ruleVersion()).isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
+        Pin pin = cluster.pin("coordinator-1");
+        assertThat(pin.ruleVersion()).isEqualTo(assertClockFloor(pin) + 1);
         assertThat(cluster.getRules(GetRules.newBuilder()).rules()).hasSize(versionCount == 1 ? 1 : 3_001);
+    }
+
+    /** Returns the version floor, which a restore has taken from the clock. */
+    private long assertClockFloor(Pin pin) {
+        long floor = pin.topology().getState().getLineage().getVersionFloor();
+        assertThat(floor)
+                .isBetween(
+                        VirtualScheduler.START_EPOCH_MILLIS,
+                        cluster.getLoop("catalog-0").wallTimeMillis());
+        return floor;
+    }
+
+    @Test
+    void continuesAboveTheGivenFloorIfTheClockIsBehindIt() {
+        for (ByteString page : PAGES) {
+            CatalogRequest.Builder request = createRestore(page).toBuilder();
+            request.getRestoreBackupPageBuilder().setVersionFloor(2_000_000_000_000L);
+            cluster.callSuccessfully(request.build());
+        }
+
+        assertThat(cluster.pin("coordinator-1").ruleVersion()).isEqualTo(2_000_000_001_001L);
+        assertThat(cluster.upsert("next")).isEqualTo(2_000_000_001_002L);
     }
 
     @Test

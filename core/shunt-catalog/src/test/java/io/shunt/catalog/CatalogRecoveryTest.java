@@ -287,8 +287,10 @@ class CatalogRecoveryTest {
         cluster.assertRefused(
                 createRestore(options.setNewToken(NEW_GRANT)).build(), ErrorCode.INVALID_ARGUMENT, "version_floor=0");
 
+        long startMillis = cluster.getLoop("catalog-0").wallTimeMillis();
         assertThat(call(createRestore(options.setVersionFloor(2))).getVersion())
-                .isGreaterThan(VirtualScheduler.START_EPOCH_MILLIS);
+                .isBetween(startMillis + 1, cluster.getLoop("catalog-0").wallTimeMillis() + 1)
+                .isEqualTo(pinTopology().getLineage().getVersionFloor() + 1);
         assertThat(pinTopology().getTokensList()).containsExactly(NEW_GRANT);
         assertThat(pinTopology().getGroupsList())
                 .isEqualTo(lostTopology.getGroupsList().subList(0, 2));

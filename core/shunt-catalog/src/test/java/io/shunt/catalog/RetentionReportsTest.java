@@ -61,7 +61,8 @@ class RetentionReportsTest {
         runRound(createReport(0, 0), createReport(0, 0));
 
         assertThat(state.getRetentionIncrease().hasPending()).isFalse();
-        assertThat(computeExpiredBeforeMillis()).isBetween(PRESENT_MILLIS - 20_000, PRESENT_MILLIS - 15_000);
+        // Of the 20 s since the increase, only 17 rounds of 900 ms are certain.
+        assertThat(computeExpiredBeforeMillis()).isEqualTo(PRESENT_MILLIS - 20_000 + (20_000 - 17 * 900));
     }
 
     @Test

@@ -175,6 +175,9 @@ class PartTest {
                 "scorer_digest",
                 "group",
                 "retention",
+                "cluster_version",
+                "catalog_id",
+                "lineage",
                 "matching_version"
             })
     void requestThatDiffersNeverAttaches(String difference) {
@@ -195,10 +198,12 @@ class PartTest {
             default -> {
                 ClusterState.Builder state =
                         cluster.topology.getState().toBuilder().setEpoch(1);
-                if (difference.equals("group")) {
-                    state.getGroupsBuilder(0).setEpoch(1);
-                } else {
-                    state.setRetentionMillis(state.getRetentionMillis() + 1);
+                switch (difference) {
+                    case "group" -> state.getGroupsBuilder(0).setEpoch(1);
+                    case "retention" -> state.setRetentionMillis(state.getRetentionMillis() + 1);
+                    case "cluster_version" -> state.setClusterVersion(state.getClusterVersion() + 1);
+                    case "catalog_id" -> state.setCatalogId(state.getCatalogId() + 1);
+                    default -> state.getLineageBuilder().setVersionFloor(1);
                 }
                 cluster.topology = new Topology(state.build());
                 request.getPartBuilder().setTopologyEpoch(1);

@@ -49,7 +49,7 @@ class LargeRequestQueueTest {
 
     @Test
     void stopsCountingTheRunningRequestsOnceTheyHaveStalled() {
-        addRequest("first", 1_600);
+        Cancellable first = addRequest("first", 1_600);
         addRequest("second", 1_600);
         Cancellable third = addRequest("third", 1_600);
         List.of("fourth", "fifth", "sixth").forEach(name -> addRequest(name, 1_600));
@@ -57,6 +57,14 @@ class LargeRequestQueueTest {
 
         nowNanos = timerDueNanos;
         timerTask.run();
+
+        assertThat(startedNames).containsExactly("first", "second", "third", "fourth");
+        assertThat(timerDueNanos).isEqualTo(200);
+
+        first.cancel();
+
+        assertThat(startedNames).hasSize(4);
+
         third.cancel();
 
         assertThat(startedNames).containsExactly("first", "second", "third", "fourth", "fifth");
