@@ -20,7 +20,7 @@ A model that read the history of the tests listed these. Each was put back as it
 `VersionOrderTest` (108 ms is an answer of 8 ms plus the documented wait of 100 ms), `InputShedderTest` (240 requests are just under the scheduler's memory, as 190 were) and
 `CostModelTest` (it tests both sides of the boundary) are exact tests of documented constants, and are unchanged.
 
-Nothing was done about the cases that only looked timing-dependent (`ScorersIT`, `MembershipIT`, `HttpContractIT`, `BenchCommandIT`), or the benchmark's grace for P6 of 100 ms plus the longest stall.
+[A later change](repeated-queries-in-tests.md) removed the repeated queries. At the time, nothing was done about the cases that only looked timing-dependent (`ScorersIT`, `MembershipIT`, `HttpContractIT`, `BenchCommandIT`), or the benchmark's grace for P6 of 100 ms plus the longest stall.
 That grace cannot be removed while a [Java future is as late as its thread](late-responses.md).
 
 ## Few active groups

@@ -20,6 +20,7 @@ import io.shunt.node.fault.SlowRequest;
 import io.shunt.protocol.metrics.Metrics;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Cancellable;
+import io.shunt.protocol.runtime.Component;
 import io.shunt.protocol.runtime.LoopIds;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Processor;
@@ -248,13 +249,17 @@ final class Machine {
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
         recovery = outcome;
         var _ = outcome.thenAccept(onFinished);
-        CatalogReplica replica =
-                loops.getFirst().assembly().findComponent(CatalogReplica.class).orElseThrow();
+        CatalogReplica replica = getComponent(CatalogReplica.class);
         loops.getFirst()
                 .endpoint()
                 .getLoop()
                 .execute(() -> replica.recoverCatalog(
                         RecoveryRequest.getDefaultInstance(), result -> outcome.complete(!result.hasFailure())));
+    }
+
+    /** Returns a component of the running process's first event loop. */
+    <T extends Component> T getComponent(Class<T> type) {
+        return loops.getFirst().assembly().findComponent(type).orElseThrow();
     }
 
     void corruptDisk() {

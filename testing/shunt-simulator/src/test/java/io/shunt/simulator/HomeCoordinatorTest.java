@@ -2,9 +2,19 @@ package io.shunt.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Scan;
+import io.shunt.api.ScreenRequest;
+import io.shunt.client.ShuntClient;
+import io.shunt.coordinator.Coordinator;
+import io.shunt.testkit.VirtualScheduler;
 import io.shunt.workload.WorkloadParser;
 import io.shunt.workload.report.Report;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +34,37 @@ class HomeCoordinatorTest {
              "report_windows": [{"name": "during", "at_s": 1, "for_s": 2}, {"name": "after", "at_s": 4, "for_s": 1}],
              "clients": {"count": 24}}
             """;
+
+    @Test
+    void everyCoordinatorNamesTheHomeThatRunsAScreen() {
+        var simulation = new Simulation(new Scenario(
+                WorkloadParser.parse(WORKLOAD, Map.of()), "adaptive", Map.of(), /* checksInvariants= */ false));
+        SimulatedCluster cluster = simulation.getCluster();
+        ShuntClient client = cluster.startClient().api();
+        simulation.await(client.discover(Duration.ofSeconds(1)));
+        simulation.getScheduler().runFor(Duration.ofSeconds(5));
+        Set<String> homeIds = new HashSet<>();
+
+        for (int index = 0; index < 24; index++) {
+            Scan scan = Scan.builder(
+                            "intake-" + index, "1", Instant.ofEpochMilli(VirtualScheduler.START_EPOCH_MILLIS), "parcel")
+                    .build();
+            String homeId = simulation
+                    .await(client.screen(new ScreenRequest(List.of(scan), Duration.ofSeconds(1), /* explain= */ true)))
+                    .result()
+                    .explanation()
+                    .coordinator();
+
+            homeIds.add(homeId);
+            assertThat(List.of("coordinator-0", "coordinator-1", "coordinator-2"))
+                    .extracting(id -> cluster.getMachine(id)
+                            .getComponent(Coordinator.class)
+                            .findHomeUrl(scan.station()))
+                    .containsOnly(
+                            cluster.getInitialTopology().findMember(homeId).getHttpUrl());
+        }
+        assertThat(homeIds).hasSize(3);
+    }
 
     /** Only the loop that has screened a row holds its verdict. */
     @Test

@@ -3,6 +3,7 @@ package io.shunt.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -46,6 +47,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -191,11 +193,16 @@ class ScorersIT {
             Files.createFile(CLUSTER.getDirectory().getDataDirectory(workerId).resolve("broken"));
         }
         try {
-            assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
-            TestCluster.waitUntilAsserted(() -> {
-                assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
-                assertThatThrownBy(ScorersIT::checkReadiness).hasMessageContaining("active scorers");
-            });
+            // A worker finds that it is broken only with a row. An unexpected outcome of any screen ends the wait.
+            Awaitility.await()
+                    .atMost(TestCluster.TIMEOUT)
+                    .pollDelay(Duration.ZERO)
+                    .pollInSameThread()
+                    .until(() -> {
+                        assertThatThrownBy(ScorersIT::screenScan).hasMessageContaining("confidential");
+                        return String.valueOf(catchThrowable(ScorersIT::checkReadiness))
+                                .contains("active scorers");
+                    });
         } finally {
             for (String workerId : WORKER_IDS) {
                 Files.delete(CLUSTER.getDirectory().getDataDirectory(workerId).resolve("broken"));

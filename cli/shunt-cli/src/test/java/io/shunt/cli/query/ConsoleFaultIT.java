@@ -109,16 +109,10 @@ class ConsoleFaultIT {
         assertThat(CLUSTER.run("node", "status").output()).contains("catalog-0: stopped", "rule-0: ready");
         assertThat(CLUSTER.run("node", "status", "coordinator-1", "--metrics").output())
                 .contains("shunt_running_queries");
-        // A stalled process can still cause a plain timeout.
-        TestCluster.waitUntilAsserted(() -> {
-            for (int count = 0; count < 3; count++) {
-                api.post("/v1/screen", "{\"deadline_ms\": 150, \"scans\": []}").assertError(503, "CATALOG_UNAVAILABLE");
-                assertThatThrownBy(
-                                CLUSTER.getClient().screen(new ScreenRequest(List.of(), Duration.ofMillis(150)))::join)
-                        .cause()
-                        .hasFieldOrPropertyWithValue("code", ErrorCode.CATALOG_UNAVAILABLE);
-            }
-        });
+        // TimeoutCauseTest covers short deadlines, at which a stalled process causes a plain timeout.
+        var screen = CLUSTER.getClient().screen(new ScreenRequest(List.of(), TestCluster.TIMEOUT));
+        api.post("/v1/screen", "{\"deadline_ms\": 30000, \"scans\": []}").assertError(503, "CATALOG_UNAVAILABLE");
+        assertThatThrownBy(screen::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.CATALOG_UNAVAILABLE);
 
         String queryId = api.post("/v1/screen", "{\"deadline_ms\": 0.001, \"scans\": []}")
                 .body()

@@ -97,7 +97,9 @@ class DisasterRecoveryIT {
             setDroppedSenders(Set.of());
         }
 
-        TestCluster.waitUntilAsserted(() -> sweep(formerApi).assertError(401, "UNAUTHENTICATED"));
+        ApiCaller validApi = ApiCaller.create(CLUSTER, "coordinator-1");
+        TestCluster.waitUntilAsserted(() -> validApi.get("/v1/rules").assertSuccess());
+        sweep(formerApi).assertError(401, "UNAUTHENTICATED");
         assertSweep(api, 1);
     }
 
@@ -200,6 +202,7 @@ class DisasterRecoveryIT {
         assertThat(CLUSTER.run("catalog", "restore", backup, "--version-floor=3000")
                         .errors())
                 .isEmpty();
+        long restoreEndMillis = System.currentTimeMillis();
 
         api.get("/v1/rules").assertError(401, "UNAUTHENTICATED");
         ApiCaller admin = api.withToken(
@@ -207,7 +210,7 @@ class DisasterRecoveryIT {
         sweep(admin).assertError(503, "INPUT_UNAVAILABLE");
         assertThat(CLUSTER.run("catalog", "accept-loss").errors()).isEmpty();
         long version = admin.get("/v1/rules").assertSuccess().get("version").asLong();
-        assertThat(version).isGreaterThan(restoreStartMillis);
+        assertThat(version).isBetween(restoreStartMillis + 1, restoreEndMillis + 1);
         assertSweep(admin, version);
     }
 

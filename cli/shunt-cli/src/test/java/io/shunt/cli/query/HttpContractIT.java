@@ -83,19 +83,21 @@ class HttpContractIT {
                            {"id": "heavy", "action": "inspect", "min_weight_g": 1000, "origin": ["gb", "NA"]}]""").assertSuccess()).isEqualTo(JSON.readTree("{\"version\": 1}"));
     }
 
+    /** A hedge can run elsewhere, so only {@code HomeCoordinatorTest} compares the home with the coordinator of the result. */
     @Test
-    void everyCoordinatorNamesTheHomeThatRanAScreen() {
-        String body =
-                "{\"deadline_ms\": 10000, \"explain\": true, \"scans\": [%s]}".formatted(formatScan(77, "home", ""));
+    void everyCoordinatorNamesAHomeForAScreen() {
+        String body = "{\"deadline_ms\": 10000, \"scans\": [%s]}".formatted(formatScan(77, "home", ""));
 
-        TestCluster.waitUntilAsserted(() -> {
-            for (ApiCaller caller : List.of(api, otherApi)) {
-                ApiCaller.Outcome outcome = caller.post("/v1/screen", body);
-                String homeId =
-                        outcome.assertSuccess().at("/explain/coordinator").asString();
-                assertThat(outcome.headers().firstValue("Shunt-Home")).contains(ApiCaller.getBaseUrl(CLUSTER, homeId));
-            }
-        });
+        for (ApiCaller caller : List.of(api, otherApi)) {
+            ApiCaller.Outcome outcome = caller.post("/v1/screen", body);
+
+            outcome.assertSuccess();
+            assertThat(outcome.headers().allValues("Shunt-Home"))
+                    .singleElement()
+                    .isIn(
+                            ApiCaller.getBaseUrl(CLUSTER, "coordinator-0"),
+                            ApiCaller.getBaseUrl(CLUSTER, "coordinator-1"));
+        }
     }
 
     @Test

@@ -207,7 +207,7 @@ class QueryCommandsIT {
             String token = CLUSTER.getDirectory().readToken();
             String body = "{\"deadline_ms\": 1000, \"scans\": []}";
             ApiCaller api = new ApiCaller(baseUrl.toString(), token);
-            TestCluster.waitUntilAsserted(() -> api.post("/v1/screen", body).assertSuccess());
+            warmUpGateway(api);
 
             sendSignal(gateway, "STOP");
             TestCluster.waitUntilAsserted(() -> assertThat(Path.of("/proc/" + gateway.pid(), "status"))
@@ -236,13 +236,14 @@ class QueryCommandsIT {
             var api = new ApiCaller(
                     gateway.inputReader().readLine().replace("Listening on ", ""),
                     CLUSTER.getDirectory().readToken());
-            String body = "{\"deadline_ms\": 2000, \"scans\": [" + formatScan("intake-1", "SPOOLED", "ivory") + "]}";
+            warmUpGateway(api);
+            String body = "{\"deadline_ms\": 4000, \"scans\": [" + formatScan("intake-1", "SPOOLED", "ivory") + "]}";
             CLUSTER.getProcesses().kill(List.of("intake-0", "intake-1"));
-            TestCluster.waitUntilAsserted(() -> assertThat(api.post("/v1/screen", body)
+            assertThat(api.post("/v1/screen", body)
                             .assertSuccess()
                             .get("stored")
                             .asBoolean())
-                    .isFalse());
+                    .isFalse();
         } finally {
             gateway.destroyForcibly().waitFor();
             // They hold the write too.
@@ -257,6 +258,11 @@ class QueryCommandsIT {
         } finally {
             restartedGateway.destroyForcibly().waitFor();
         }
+    }
+
+    private static void warmUpGateway(ApiCaller api) {
+        TestCluster.waitUntilAsserted(() -> api.get("/health/ready").assertSuccess());
+        api.post("/v1/screen", "{\"deadline_ms\": 30000, \"scans\": []}").assertSuccess();
     }
 
     private static Process startGateway() throws IOException {

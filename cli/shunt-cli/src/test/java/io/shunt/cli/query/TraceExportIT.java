@@ -1,218 +1,192 @@
 package io.shunt.cli.query;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
-import com.sun.net.httpserver.HttpServer;
 import io.shunt.cli.TestCluster;
+import io.shunt.cli.query.SpanCollector.Span;
+import io.shunt.node.config.MemberConfig;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Coordinators export to a collector in this process. Two have unsupported settings. */
+/**
+ * Coordinators export to a collector in this process. Each query is sent to both, so one of them forwards its small screen or its
+ * part. A copy can also run on the other one, so the checks follow the coordinators that the result names.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TraceExportIT {
-    private static final BlockingQueue<ByteString> EXPORTS = new LinkedBlockingQueue<>();
-    private static final List<String> SKIPPED_QUERY_IDS = new ArrayList<>();
-    private static final HttpServer COLLECTOR = startCollector();
+    private static final List<String> COORDINATOR_IDS = List.of("coordinator-0", "coordinator-1");
+    private static final SpanCollector COLLECTOR = new SpanCollector();
 
-    /** Forwarded screens run on the first coordinator and parts on the last, so those have supported settings. */
+    private static Map<String, String> unsupportedSettingByNodeId = Map.of();
+
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(
-            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 5, 1),
-            TestCluster.createLaunchOptions(member -> List.of(
-                    "env",
-                    "OTEL_EXPORTER_OTLP_ENDPOINT=http://127.0.0.1:"
-                            + COLLECTOR.getAddress().getPort(),
-                    "OTEL_TRACES_SAMPLER_ARG=1",
-                    "OTEL_PROPAGATORS=tracecontext,b3",
-                    "OTEL_METRICS_EXPORTER=prometheus",
-                    "OTEL_EXPORTER_OTLP_PROTOCOL=" + (member.id().equals("coordinator-3") ? "grpc" : "http/protobuf"),
-                    "OTEL_TRACES_SAMPLER=" + (member.id().equals("coordinator-2") ? "xray" : "traceidratio"),
-                    "OTEL_BSP_SCHEDULE_DELAY=100")));
+            TestCluster.createSmallSpec().setNodeCounts(1, 1, 0, 2, 1),
+            TestCluster.createLaunchOptions(TraceExportIT::createCommandPrefix));
+
+    @BeforeAll
+    static void publishRules() {
+        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+    }
 
     @AfterAll
     static void stopCollector() {
-        COLLECTOR.stop(0);
+        COLLECTOR.close();
     }
 
     /** A screen of up to 16 scans is forwarded to the coordinator of its station. */
     @ParameterizedTest
-    @CsvSource({"screen, 1, 1, coordinator-0", "screen, 17, 1, coordinator-1", "sweep, 0, 2, coordinator-1"})
-    void exportsOneTraceWithASpanForEachPartAndAttempt(
-            String type, int scanCount, int serverSpanCount, String exporterId)
-            throws InterruptedException, IOException {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
-        JsonNode result = runQueryOn(exporterId, type, type.equals("sweep") ? createSweep() : createScreen(scanCount));
-        String queryId = result.get("query_id").asString();
+    @CsvSource({"screen, 1", "screen, 17", "sweep, 0"})
+    void exportsOneTraceWithASpanForEachPartAndAttempt(String type, int scanCount) throws IOException {
+        for (String coordinatorId : COORDINATOR_IDS) {
+            JsonNode result = runQuery(ApiCaller.create(CLUSTER, coordinatorId), type, scanCount);
 
-        StringBuilder exported = new StringBuilder();
-        // Protobuf holds strings verbatim. The span of a query or part ends after those of its attempts.
-        while (countOccurrences(exported, queryId) < serverSpanCount) {
-            exported.append(removeSkippedSpans(requireNonNull(
-                    EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS), "a span of the query was not exported")));
+            Span querySpan = assertExported(result, type);
+
+            assertThat(querySpan.traceId()).startsWith(result.get("query_id").asString());
+            assertThat(querySpan.parentId()).isEmpty();
         }
-        int attemptCount = result.at("/explain/attempts").size();
-        assertThat(exported).contains(exporterId, "plan revision");
-        assertThat(countOccurrences(exported, type)).isOne();
-        assertThat(countOccurrences(exported, "shunt.outcome")).isEqualTo(attemptCount);
-        assertThat(countOccurrences(exported, encodeTraceIdPrefix(queryId))).isEqualTo(serverSpanCount + attemptCount);
     }
 
     @ParameterizedTest
-    @CsvSource({"screen, 1, 0af7651916cd43dd8448eb211c80319c", "sweep, 2, 4bf92f3577b34da6a3ce929d0e0e4736"})
-    void continuesTheCallersTrace(String type, int serverSpanCount, String traceId)
-            throws InterruptedException, IOException {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+    @CsvSource({
+        "coordinator-0, screen, 0af7651916cd43dd8448eb211c80319c",
+        "coordinator-1, screen, 1af7651916cd43dd8448eb211c80319c",
+        "coordinator-0, sweep, 4bf92f3577b34da6a3ce929d0e0e4736",
+        "coordinator-1, sweep, 5bf92f3577b34da6a3ce929d0e0e4736"
+    })
+    void continuesTheCallersTrace(String coordinatorId, String type, String traceId) throws IOException {
         String callerSpanId = "b7ad6b7169203331";
-        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1")
+        ApiCaller api = ApiCaller.create(CLUSTER, coordinatorId)
                 .setHeader("traceparent", "00-" + traceId + "-" + callerSpanId + "-01");
-        JsonNode result = type.equals("sweep")
-                ? runQueryOn(api, "coordinator-1", type, createSweep())
-                : runQueryOn(api, "coordinator-0", type, createScreen(1));
-        String queryId = result.get("query_id").asString();
-        // The other tests skip what is exported late.
-        SKIPPED_QUERY_IDS.add(traceId.substring(0, 16));
 
-        StringBuilder exported = new StringBuilder();
-        while (countOccurrences(exported, queryId) < serverSpanCount) {
-            exported.append(requireNonNull(
-                            EXPORTS.poll(TestCluster.TIMEOUT.toSeconds(), SECONDS),
-                            "a span of the query was not exported")
-                    .toString(ISO_8859_1));
-        }
-        assertThat(exported)
-                .contains(
-                        encodeTraceIdPrefix(traceId), new String(HexFormat.of().parseHex(callerSpanId), ISO_8859_1))
-                .doesNotContain(encodeTraceIdPrefix(queryId));
+        Span querySpan = assertExported(runQuery(api, type, 1), type);
+
+        assertThat(querySpan.traceId()).isEqualTo(traceId);
+        assertThat(querySpan.parentId()).isEqualTo(callerSpanId);
     }
 
     @Test
     void ignoresAMalformedTraceParent() throws IOException {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+        ApiCaller api = ApiCaller.create(CLUSTER, "coordinator-1").setHeader("traceparent", "00-xyz");
 
-        JsonNode result = ApiCaller.create(CLUSTER, "coordinator-1")
-                .setHeader("traceparent", "00-xyz")
-                .post("/v1/screen", createScreen(1))
-                .assertSuccess();
+        JsonNode result = runQuery(api, "screen", 1);
 
-        SKIPPED_QUERY_IDS.add(result.get("query_id").asString());
         assertThat(result.get("row_count").asInt()).isOne();
+        assertThat(assertExported(result, "screen").traceId())
+                .startsWith(result.get("query_id").asString());
     }
 
     @Test
-    void servesDespiteUnsupportedSettings() throws IOException {
-        TestCluster.publishRules(CLUSTER.getClient(), List.of(TestCluster.IVORY_RULE));
+    @Order(Integer.MAX_VALUE)
+    void servesDespiteUnsupportedSettings() throws IOException, InterruptedException {
+        CLUSTER.getProcesses().kill(COORDINATOR_IDS);
+        unsupportedSettingByNodeId = Map.of(
+                "coordinator-0", "OTEL_TRACES_SAMPLER=xray", "coordinator-1", "OTEL_EXPORTER_OTLP_PROTOCOL=grpc");
+        CLUSTER.start(COORDINATOR_IDS.toArray(String[]::new));
 
-        for (String nodeId : List.of("coordinator-2", "coordinator-3")) {
-            ApiCaller.create(CLUSTER, nodeId)
-                    .post("/v1/screen", createScreen(17))
-                    .assertSuccess();
+        for (String coordinatorId : COORDINATOR_IDS) {
+            JsonNode result = runQuery(ApiCaller.create(CLUSTER, coordinatorId), "screen", 17);
+
+            assertThat(result.get("row_count").asInt()).isPositive();
+            assertThat(CLUSTER.getDirectory().getLogFile(coordinatorId))
+                    .content()
+                    .contains("Traces are not exported");
         }
     }
 
-    /** Repeats the query until {@code coordinatorId} alone has run it. A forwarder can divert or hedge a screen. */
-    private static JsonNode runQueryOn(String coordinatorId, String type, String body) throws IOException {
-        return runQueryOn(ApiCaller.create(CLUSTER, "coordinator-1"), coordinatorId, type, body);
+    /** Compares the exported spans with the result's attempts, and returns the span of the query. */
+    private static Span assertExported(JsonNode result, String type) {
+        String queryId = result.get("query_id").asString();
+        Span querySpan =
+                awaitServerSpan(queryId, type, result.at("/explain/coordinator").asString());
+        assertThat(querySpan.eventNames()).contains("plan revision");
+        Predicate<JsonNode> isExchange =
+                attempt -> attempt.get("operator").asString().equals("exchange");
+        Span workSpan = querySpan;
+        if (type.equals("sweep")) {
+            assertAttemptSpans(querySpan, listAttempts(result, isExchange));
+            JsonNode exchange = listAttempts(result, isExchange).stream()
+                    .filter(attempt -> attempt.get("outcome").asString().equals("completed"))
+                    .findFirst()
+                    .orElseThrow();
+            workSpan = awaitServerSpan(queryId, "part", exchange.get("node").asString());
+            assertThat(workSpan.parentId()).isEqualTo(querySpan.id());
+        }
+        assertAttemptSpans(workSpan, listAttempts(result, isExchange.negate()));
+        assertThat(COLLECTOR.findSpans(span -> queryId.equals(span.attributes().get("shunt.query_id"))))
+                .extracting(Span::traceId)
+                .containsOnly(querySpan.traceId());
+        return querySpan;
     }
 
-    private static JsonNode runQueryOn(ApiCaller api, String coordinatorId, String type, String body) {
-        var result = new AtomicReference<JsonNode>();
-        TestCluster.waitUntilAsserted(() -> {
-            List<String> earlierRetryCounts = readRetryCounts(api);
-            result.set(api.post("/v1/" + type, body).assertSuccess());
-            SKIPPED_QUERY_IDS.add(result.get().get("query_id").asString());
-            assertThat(result.get().at("/explain/coordinator").asString()).isEqualTo(coordinatorId);
-            assertThat(readRetryCounts(api)).isEqualTo(earlierRetryCounts);
-        });
-        SKIPPED_QUERY_IDS.removeLast();
-        return result.get();
+    /** The span of a query or part is exported after those of its attempts. */
+    private static Span awaitServerSpan(String queryId, String name, String coordinatorId) {
+        Predicate<Span> isExpected = span -> span.name().equals(name)
+                && span.instanceId().equals(coordinatorId)
+                && queryId.equals(span.attributes().get("shunt.query_id"))
+                && !span.attributes().containsKey("error.type");
+        TestCluster.waitUntilAsserted(() -> assertThat(COLLECTOR.findSpans(isExpected))
+                .as("spans with name=%s from %s", name, coordinatorId)
+                .hasSize(1));
+        return COLLECTOR.findSpans(isExpected).getFirst();
     }
 
-    private static List<String> readRetryCounts(ApiCaller api) {
-        List<String> lines = api.getText("/metrics")
-                .lines()
-                .filter(line -> line.startsWith("shunt_client_attempts_total") && !line.contains("first"))
+    private static void assertAttemptSpans(Span parent, List<JsonNode> attempts) {
+        List<Tuple> expected = attempts.stream()
+                .map(attempt -> tuple(
+                        attempt.get("operator").asString(), attempt.get("node").asString()))
                 .toList();
-        assertThat(lines).isNotEmpty();
-        return lines;
+        assertThat(COLLECTOR.findSpans(span -> span.attributes().containsKey("shunt.outcome")
+                        && span.traceId().equals(parent.traceId())
+                        && span.parentId().equals(parent.id())
+                        && span.instanceId().equals(parent.instanceId())))
+                .isNotEmpty()
+                .extracting(Span::name, span -> span.attributes().get("shunt.node"))
+                .containsExactlyInAnyOrderElementsOf(expected);
     }
 
-    /** Returns the resource and the spans of {@code export}, less the spans of {@link #SKIPPED_QUERY_IDS}. */
-    private static String removeSkippedSpans(ByteString export) throws IOException {
-        StringBuilder text = new StringBuilder();
-        for (ByteString resourceSpans : readFields(export, 1)) {
-            for (ByteString scopeSpans : readFields(resourceSpans, 2)) {
-                for (ByteString span : readFields(scopeSpans, 2)) {
-                    String spanText = span.toString(ISO_8859_1);
-                    if (SKIPPED_QUERY_IDS.stream().noneMatch(id -> spanText.contains(encodeTraceIdPrefix(id)))) {
-                        text.append(readFields(resourceSpans, 1).getFirst().toString(ISO_8859_1))
-                                .append(spanText);
-                    }
-                }
-            }
-        }
-        return text.toString();
+    private static List<JsonNode> listAttempts(JsonNode result, Predicate<JsonNode> filter) {
+        return result.at("/explain/attempts").valueStream().filter(filter).toList();
     }
 
-    private static List<ByteString> readFields(ByteString message, int fieldNumber) throws IOException {
-        return UnknownFieldSet.parseFrom(message).getField(fieldNumber).getLengthDelimitedList();
-    }
-
-    /** Field 1 of a span has the 16 bytes of its trace id, which starts with the query id. */
-    private static String encodeTraceIdPrefix(String queryId) {
-        return new String(HexFormat.of().parseHex("0a10" + queryId), ISO_8859_1);
-    }
-
-    private static long countOccurrences(CharSequence text, String substring) {
-        return Pattern.compile(substring, Pattern.LITERAL)
-                .matcher(text)
-                .results()
-                .count();
-    }
-
-    private static String createSweep() {
-        return """
-{"explain": true, "from": "%s", "to": "%s"}""".formatted(Instant.now().minusSeconds(60), Instant.now());
-    }
-
-    private static String createScreen(int scanCount) {
+    private static JsonNode runQuery(ApiCaller api, String type, int scanCount) {
+        Instant now = Instant.now();
         String scan = """
-                {"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}""".formatted(Instant.now());
-        return "{\"explain\": true, \"scans\": [" + (scan + ",").repeat(scanCount - 1) + scan + "]}";
+                {"station": "intake-0", "id": "1", "scanned_at": "%s", "parcel": "P"}""".formatted(now);
+        String input = type.equals("sweep")
+                ? "\"from\": \"%s\", \"to\": \"%s\"".formatted(now.minusSeconds(60), now)
+                : "\"scans\": [" + (scan + ",").repeat(scanCount - 1) + scan + "]";
+        return api.post(
+                        "/v1/" + type,
+                        "{\"deadline_ms\": %d, \"explain\": true, %s}".formatted(TestCluster.TIMEOUT.toMillis(), input))
+                .assertSuccess();
     }
 
-    private static HttpServer startCollector() {
-        try {
-            HttpServer collector = HttpServer.create(
-                    new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/v1/traces", exchange -> {
-                        try (exchange) {
-                            EXPORTS.add(ByteString.readFrom(exchange.getRequestBody()));
-                            exchange.sendResponseHeaders(200, -1);
-                        }
-                    });
-            collector.start();
-            return collector;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static List<String> createCommandPrefix(MemberConfig member) {
+        return List.of(
+                "env",
+                "OTEL_EXPORTER_OTLP_ENDPOINT=" + COLLECTOR.getUrl(),
+                "OTEL_TRACES_SAMPLER=traceidratio",
+                "OTEL_TRACES_SAMPLER_ARG=1",
+                "OTEL_PROPAGATORS=tracecontext,b3",
+                "OTEL_METRICS_EXPORTER=prometheus",
+                "OTEL_BSP_SCHEDULE_DELAY=100",
+                unsupportedSettingByNodeId.getOrDefault(member.id(), "OTEL_EXPORTER_OTLP_PROTOCOL=http/protobuf"));
     }
 }

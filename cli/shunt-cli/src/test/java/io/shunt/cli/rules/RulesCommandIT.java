@@ -2,7 +2,6 @@ package io.shunt.cli.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.shunt.api.Action;
 import io.shunt.api.Conditions;
@@ -183,9 +182,6 @@ class RulesCommandIT {
 
         assertFails(TestCluster.runCommand(arguments), "changed \"urgent\"");
 
-        assumeThat(Path.of("/usr/bin/script"))
-                .as("util-linux provides the terminal")
-                .isExecutable();
         assertThat(runAtTerminal("\n", arguments)).contains("- urgent: action=block", "[y/N]", "was not confirmed");
         assertThat(getRules().version()).isEqualTo(baseVersion + 1);
         assertThat(runAtTerminal("y\n", arguments))
@@ -194,9 +190,6 @@ class RulesCommandIT {
 
     @Test
     void localImportAtATerminalAsksBeforeItRemovesARuleOfItsOwnToken() throws IOException, InterruptedException {
-        assumeThat(Path.of("/usr/bin/script"))
-                .as("util-linux provides the terminal")
-                .isExecutable();
         Path file = Files.writeString(directory.resolve("rules.csv"), CATALOG);
         assertSucceeds(importText(CATALOG + "urgent,block,Horn Traders,,\n"));
 
