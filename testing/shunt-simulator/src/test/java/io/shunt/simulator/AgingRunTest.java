@@ -2,6 +2,7 @@ package io.shunt.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.testkit.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,15 @@ class AgingRunTest {
     @Test
     void expiryGapCoversARecordThatWaitedInItsSpool() {
         assertThat(RandomFaultRun.run(400_000_012).failures()).isEmpty();
+    }
+
+    /** See journal/bugs/missed-change-and-two-deaths.md. */
+    @Test
+    void servesAfterAMissedChangeAndTwoDeaths() {
+        List<String> failures = RandomFaultRun.run(410_000_099).failures();
+
+        KnownIssue.expectFailure(
+                "1 of 3 peers have answered", () -> assertThat(failures).isEmpty());
     }
 
     @Test
