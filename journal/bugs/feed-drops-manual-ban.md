@@ -20,4 +20,14 @@ Without that exception, four tests of proposals got conflicts.
 **Tests.** `feedConflictsWithABanThatAnotherTokensFileAdded`, `feedConflictsWithABanFromBeforeTheFinalization` and `feedsNewTokenDropsEarlierRulesFromItsSecondFile`.
 `sourceImportDropsAnotherTokensManualBanOnlyWithABaseVersion` began with one token dropping another's rule, which is now the conflict.
 
-**Cost.** A feed whose token gets another name needs one confirmation if its first file drops a rule. Until its first file after the finalization, so does dropping any rule that another token ever wrote.
+**Cost.** A feed whose token gets another name needs one confirmation if its first file drops a rule. Until its first file after the finalization, so does dropping a rule that another token wrote last.
+
+## A feed conflicted with its own version
+
+**Found by** an independent tester (a model). Under 0.5.0, an analyst edited a feed's rule and the feed overwrote it. After the upgrade, the file that dropped that rule was refused, with its new bans.
+
+**Cause.** No version of 0.5.0 counts as the last file, so every earlier write of another token counted as unseen.
+
+**Fix.** A rule is seen if the feed's token wrote it last, in a version without an intent.
+
+**Test.** `feedDropsARuleThatItOverwroteBeforeTheFinalization`.

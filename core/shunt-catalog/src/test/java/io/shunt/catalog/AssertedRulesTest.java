@@ -12,6 +12,7 @@ import static io.shunt.protocol.codec.CatalogCodec.encodeChange;
 import static io.shunt.protocol.codec.ProposalCodec.toProposalRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
 import io.shunt.api.ErrorCode;
 import io.shunt.api.Proposal;
 import io.shunt.api.Rule;
@@ -268,6 +269,25 @@ class AssertedRulesTest {
         upgraded.callSuccessfully(createFeed("a", "manual"), BOB);
         upgraded.callSuccessfully(createFeed("a"), BOB);
         assertThat(upgraded.listRuleIds()).containsExactly("a", "ivory");
+    }
+
+    @Test
+    void feedDropsARuleThatItOverwroteBeforeTheFinalization() {
+        var upgraded = new ProposalFixture(TestCluster.createUnfinalized(1, 1));
+        List<Rule> edited = Stream.of("a", "b", "c")
+                .map(id ->
+                        new Rule(id, Action.BLOCK, "checked", createRule(id, id).conditions()).withSource("feed"))
+                .toList();
+        upgraded.callSuccessfully(createFeed("a", "b", "c", "d"), BOB);
+        upgraded.callSuccessfully(encodeChange(RuleChange.of(edited, List.of())), ALICE);
+        upgraded.callSuccessfully(createFeed("a", "b", "c", "d"), BOB);
+        upgraded.callSuccessfully(createEdit(edited.getLast()), ALICE);
+
+        upgraded.assertFails(createFeed("a", "b", "d"), BOB, ErrorCode.VERSION_CONFLICT, "alice changed \"c\"");
+        upgraded.callSuccessfully(createFeed("b", "c", "d"), BOB);
+        upgraded.cluster.finalizeUpgrade();
+        upgraded.callSuccessfully(createFeed("c", "d"), BOB);
+        assertThat(upgraded.listRuleIds()).containsExactly("c", "d", "ivory");
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,9 @@ final class UnseenBans {
                 : base.listVersionsAfter(exportedVersion.getVersion());
         Set<String> unseenIds = new HashSet<>();
         unseenVersions.forEach(stored -> ChangeBase.streamWrittenIds(stored).forEach(unseenIds::add));
+        if (origin == FileOrigin.NO_EXPORT) {
+            removeOverwrittenIds(base, change, author, unseenIds);
+        }
         unseenIds.addAll(base.findOmittedRepetitions(
                         unseenVersions,
                         change.getEntries().stream()
@@ -112,6 +116,26 @@ final class UnseenBans {
                                     "were written here, and its base_digest is not of this catalog's history";
                             },
                             base.describeLastChanges(0, ids)));
+        }
+    }
+
+    /** A version without an intent is not known to be a file, but its token has seen the rules that it wrote last. */
+    private static void removeOverwrittenIds(
+            ChangeBase base, ResolvedChange change, ChangeAuthor author, Set<String> unseenIds) {
+        Set<String> remainingIds = change.getEntries().stream()
+                .map(ResolvedChange.Entry::id)
+                .filter(unseenIds::contains)
+                .collect(Collectors.toCollection(HashSet::new));
+        for (StoredVersion stored : base.listVersionsAfter(0)) {
+            if (remainingIds.isEmpty()) {
+                break;
+            }
+            List<String> ids = ChangeBase.streamWrittenIds(stored)
+                    .filter(remainingIds::remove)
+                    .toList();
+            if (!stored.hasIntent() && stored.getInfo().getAuthor().equals(author.name())) {
+                ids.forEach(unseenIds::remove);
+            }
         }
     }
 
