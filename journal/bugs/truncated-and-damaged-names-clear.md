@@ -9,6 +9,6 @@
 | Other code pages | Seven were known | 23 more, and 8 encodings that are repaired only exactly | 3% to 88% |
 | Folded email | Q-encoded words and soft line breaks stayed in the text | `EmailFolding` adds the unfolded text | Not counted |
 
-**Open.** A decoder of Shift JIS replaces bytes that it cannot pair, and 555 of 1,743 such names still clear.
+A decoder of Shift JIS replaces bytes that it cannot pair, and 555 of 1,743 such names still cleared. See [the later fix](short-cuts-and-lost-bytes-clear.md).
 
 **Tests.** `MatchingVersion6Test`, `GuidePropertiesTest`. **Cost.** Damaged names have twice the false matches; see [matching-version-6.md](../decisions/matching-version-6.md).

@@ -76,7 +76,7 @@ Two lost bytes leave 1,024 to 4,096 choices for a character, so a name of such c
 | Option | Why |
 | --- | --- |
 | Each name indexed with eight common legal forms | 4.6 times the index. The field's words are split instead |
-| A cut below 20 characters | The index finds a cut name by its first 16 letters. At 10 to 15 characters, 41 of 1,329 listed names start another organization's name, against 18 of 2,577 at 20 to 28 |
+| A cut below 16 letters, or [at a word's end below 20 characters](../bugs/short-cuts-and-lost-bytes-clear.md) | The index finds a cut name by its first 16 letters. At 10 to 15 characters, 41 of 1,329 listed names start another organization's name, against 18 of 2,577 at 20 to 28 |
 | One canonical form of each common word, on both sides | It needs no combinations, but puts a lookup and a second pass into the path of every row. Not built |
 | Caseless repairs in ISO 8859-5, IBM 855 and Thai | By their tables, many sound words are valid UTF-8 there. Not measured |
 | A second HS heading that ends in 0 | See [the bug](../bugs/second-hs-heading-clears.md) |

@@ -230,7 +230,7 @@ final class FieldText {
     }
 
     boolean mayBeTruncated(int byteCount) {
-        return kind == Terms.PARTY && byteCount >= NameScope.getMinTruncatedFieldLength(version);
+        return kind == Terms.PARTY && NameScope.mayBeTruncated(byteCount, version);
     }
 
     /** Returns whether the field is also read without initials, and with its joined legal forms separated. */
@@ -281,20 +281,22 @@ final class FieldText {
                             ? Decodings.guessTexts(spelling, version, isListed, steps)
                             : new Decodings.Guesses(Set.of(spelling), List.of()));
         }
-        return guesses.texts().size() == 1 && sources.size() == 1
-                ? united
-                : united.unite(new Decodings.Guesses(separateDecodings(sources), List.of()));
+        // The damage can be in the legal form. The guesses include the decodings, and spare most fields a second
+        // listing of those.
+        if ((guesses.texts().size() == 1 && sources.size() == 1)
+                || separateTexts(sources, guesses.texts()).isEmpty()) {
+            return united;
+        }
+        return united.unite(new Decodings.Guesses(
+                separateTexts(sources, Decodings.listDecodings(text, version, steps)), List.of()));
     }
 
-    /** The damage can be in the legal form, or the form can be spelled in damaged fullwidth letters. */
-    private Set<String> separateDecodings(List<String> sources) {
-        Set<String> decodings = new LinkedHashSet<>(Decodings.listDecodings(sources.getFirst(), version, steps));
-        decodings.addAll(sources);
+    private Set<String> separateTexts(List<String> sources, Set<String> decodings) {
         Set<String> separated = new LinkedHashSet<>();
-        for (String decoding : decodings) {
-            steps.addSteps(decoding.length());
-            JoinedForms.addSeparatedText(JoinedForms.simplifyText(decoding), separated);
-        }
+        Stream.concat(sources.stream(), decodings.stream()).forEach(text -> {
+            steps.addSteps(text.length() / 4);
+            JoinedForms.addSeparatedText(JoinedForms.simplifyText(text), separated);
+        });
         return separated;
     }
 

@@ -42,6 +42,12 @@ enum NameScope {
         this.marker = marker;
     }
 
+    /** From matching version 6, a field that is too short for {@link #getMinTruncatedFieldLength} can be cut inside a word. */
+    static boolean mayBeTruncated(int fieldLength, MatchingVersion version) {
+        return fieldLength
+                >= (version.isAtLeast(MatchingVersion.V6) ? MIN_TRUNCATED_LETTER_COUNT : MIN_TRUNCATED_FIELD_LENGTH);
+    }
+
     static int getMinTruncatedFieldLength(MatchingVersion version) {
         return version.isAtLeast(MatchingVersion.V6) ? MIN_NARROW_FIELD_LENGTH : MIN_TRUNCATED_FIELD_LENGTH;
     }
@@ -114,13 +120,20 @@ enum NameScope {
                         || (inversion != null && isFuzzyMatch(inversion, phrases, start, end));
             }
             case TRUNCATED ->
-                fieldLength >= getMinTruncatedFieldLength(version)
+                mayBeTruncated(fieldLength, version)
                         && field.length() > 0
                         && field.containsStartOf(phrases, start, end)
                         && getLabelForms(version).findStarts(field, field.length()).stream()
                                 .anyMatch(index -> field.isPrefixOf(index, phrases, start, end)
-                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT);
+                                        && field.countLetters(index) >= MIN_TRUNCATED_LETTER_COUNT
+                                        && (fieldLength >= getMinTruncatedFieldLength(version)
+                                                || isCutInsideToken(phrases, start, end, field.countLetters(index))));
         };
+    }
+
+    private static boolean isCutInsideToken(CharSequence phrases, int start, int end, int letterCount) {
+        int cut = skipLetters(phrases, start, end, letterCount);
+        return cut < end && !NormalizedText.isGap(phrases.charAt(cut));
     }
 
     /** Returns the index after the first {@code letterCount} letters of a phrase, or {@code end} if it has fewer. */

@@ -85,9 +85,22 @@ final class Phrases {
                     addPart(field, part);
                 }
             }
+            if (version.isAtLeast(MatchingVersion.V6)) {
+                addLossySpellings(field, item);
+            }
         }
         // A stored rule version can have an item of only filler letters. Its condition must not become absent.
         return phrases.isEmpty() ? List.of(NormalizedText.UNMATCHABLE_PHRASE) : phrases;
+    }
+
+    private void addLossySpellings(RuleField field, String item) {
+        boolean isWholeName = field == RuleField.PARTY && match == NameMatch.WHOLE_NAME;
+        LossySpellings.forEachSpelling(item, (spelling, spellingScope) -> {
+            String phrase = ItemParts.getPlainReading(spelling).toString();
+            if (!phrase.isEmpty()) {
+                addPhrase((isWholeName ? NameScope.WHOLE_NAME : spellingScope).markPhrase(phrase));
+            }
+        });
     }
 
     /** A set is slower for the few phrases of an ordinary item, and a list for the thousands of a contrived one. */

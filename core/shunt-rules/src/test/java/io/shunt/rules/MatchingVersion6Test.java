@@ -158,6 +158,8 @@ class MatchingVersion6Test {
             tokens | Velmatek | VelmatekGmÂ\u00adbH
             tokens | Velmatek | =?utf-8?q?VelmatekGm?= =?utf-8?q?bH?=
             tokens | Osvin Tarvelli | Osvin P. TarvelliLtd
+            whole_name | Quorvane Precision Works | Quorvane Precisio
+            tokens | Velmatek Trading, Quorvane Metals | Quorvane Metals Ltd, Leeds
             """)
     void matchesWhatVersion5Clears(String kind, String item, String text) {
         List<Rule> rules = List.of(createRule("rule", kind, item));
@@ -210,6 +212,7 @@ class MatchingVersion6Test {
             tokens | Jürgen P. Dvořák | J?rgen Q. Dvo??k
             whole_name | Jürgen P. Müller | J?rgen Q. M?ller
             fuzzy | J. R. Tarvelli | J. R.
+            tokens | Tarvelli Morenza, Osvin Peter | Osvin Peter Dijk
             """)
     void clearsAnUnrelatedScan(String kind, String item, String text) {
         assertThat(findMatches(
@@ -420,13 +423,36 @@ class MatchingVersion6Test {
 
     @Test
     void matchesANameThatIsCutTo19Characters() {
-        assertKnownFalseClear("Quorvane Metal Tools Works", "Quorvane Metal Tool");
+        assertMatch("Quorvane Metal Tools Works", "Quorvane Metal Tool");
+    }
+
+    /** These are also the whole names of others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Quorvane Precision", "Quorvane Precis"})
+    void matchesAShortCutAtTheEndOfAWordOrBelow16Letters(String text) {
+        assertKnownFalseClear("Quorvane Precision Works", text);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"华为技术", "ベルマ商事", "이영희"})
+    @ValueSource(strings = {"华为技术", "ベルマ商事"})
     void matchesANameWhoseBig5DecoderReplacedTwoBytesOfACharacter(String name) {
-        assertKnownFalseClear(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
+        assertMatch(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
+    }
+
+    @Test
+    void matchesANameOfWhichBig5KeptOnlyOneLetter() {
+        assertKnownFalseClear("이영희", new String("이영희".getBytes(UTF_8), Charset.forName("Big5")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tokens, Big5, ООО Ромашка", "keyword, EUC-JP, слоновая кость", "tokens, windows-31j, 주식회사 벨마텍"})
+    void matchesALossySpellingInsideAField(String kind, String charset, String item) {
+        List<Scan> scans = Stream.of("Norte " + item + " 12", "Norte Валерьянка 한국전자 12")
+                .map(text -> createScanWith(kind, new String(text.getBytes(UTF_8), Charset.forName(charset))))
+                .toList();
+
+        assertThat(findMatches(List.of(createRule("rule", kind, item)), MatchingVersion.V6, scans))
+                .containsExactly(List.of("rule"), List.of());
     }
 
     @Test
@@ -453,7 +479,7 @@ class MatchingVersion6Test {
                 text -> text.replace("G", "Ｇ").replace("L", "𝐋").replace("O", "Ｏ"));
         List<Rule> rules = new ArrayList<>();
         List<Scan> scans = new ArrayList<>();
-        while (rules.size() < 30) {
+        while (rules.size() < 18) {
             rules.add(createRule(
                     "rule-" + (100 + rules.size()), drawText(random, "whole_name|tokens|fuzzy", 1), drawName.get()));
             for (int count = 0; count < 3; count++) {

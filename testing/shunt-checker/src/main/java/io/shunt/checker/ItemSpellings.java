@@ -1,11 +1,14 @@
 package io.shunt.checker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.LocaleDisplayNames;
 import com.ibm.icu.text.Transliterator;
 import com.ibm.icu.text.UnicodeSet;
 import io.shunt.api.NameMatch;
 import io.shunt.checker.PartyPattern.Scope;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +50,17 @@ final class ItemSpellings {
                 /* addsSpacedReadings= */ false);
     }
 
+    /** Returns the plain reading of each lossy spelling with at least {@code minLetterCount} letters of category Lo. */
+    static Stream<Text> parseLossySpellings(String item, int minLetterCount, int matchingVersion) {
+        return Stream.of("Big5", "EUC-JP", "MS932", "MS949")
+                .filter(_ -> matchingVersion >= 6 && item.chars().anyMatch(unit -> unit >= 0x400))
+                .map(charset -> new String(item.getBytes(UTF_8), Charset.forName(charset)))
+                .filter(text -> text.contains("\uFFFD")
+                        && text.replaceAll("\\P{Lo}", "").length() >= minLetterCount)
+                .map(Text::parsePlain)
+                .filter(text -> text.getLength() > 0);
+    }
+
     /** Returns the readings that match only as a whole description. */
     static Stream<Text> parseListedKeywords(String item, int matchingVersion) {
         return NaiveDecodings.listDecodings(item, matchingVersion)
@@ -65,15 +79,21 @@ final class ItemSpellings {
     static Stream<PartyPattern> parseParty(String item, NameMatch match, int matchingVersion) {
         List<String> names = new ArrayList<>();
         List<String> wholeNames = new ArrayList<>();
-        List<PartyPattern> shortenedPatterns = new ArrayList<>();
+        List<PartyPattern> furtherPatterns = new ArrayList<>();
+        parseLossySpellings(item, 2, matchingVersion)
+                .forEach(text -> furtherPatterns.add(new PartyPattern(text, Scope.WHOLE_NAME)));
+        parseLossySpellings(item, 3, matchingVersion)
+                .filter(_ -> match != NameMatch.WHOLE_NAME)
+                .forEach(text -> furtherPatterns.add(new PartyPattern(text, Scope.TOKENS)));
         NaiveDecodings.listDecodings(item, matchingVersion)
                 .flatMap(ItemSpellings::listParts)
                 .forEach(part -> {
                     names.add(part);
                     if (matchingVersion >= 6) {
-                        wholeNames.addAll(listSeparatedNames(part));
+                        listSeparatedNames(part)
+                                .forEach(name -> (endsWithOrganizationWord(name) ? names : wholeNames).add(name));
                         listPatternsWithoutInitials(part, match, matchingVersion)
-                                .forEach(shortenedPatterns::add);
+                                .forEach(furtherPatterns::add);
                     }
                     for (String shortName : listShortNames(part)) {
                         if (!shortName.equals(part) && isName(shortName)) {
@@ -86,7 +106,7 @@ final class ItemSpellings {
                                     && !COUNTRY_NAMES.contains(UCharacter.toLowerCase(Locale.ROOT, text)))
                             .forEach(wholeNames::add);
                 });
-        return Stream.concat(listPatterns(names, wholeNames, match, matchingVersion), shortenedPatterns.stream())
+        return Stream.concat(listPatterns(names, wholeNames, match, matchingVersion), furtherPatterns.stream())
                 .distinct();
     }
 
@@ -157,6 +177,11 @@ final class ItemSpellings {
             }
         }
         return names.size() >= 2 ? names : List.of();
+    }
+
+    private static boolean endsWithOrganizationWord(String name) {
+        Text word = PartyName.findCore(Text.parsePlain(name)).splitAtHardGaps().getLast();
+        return word.countTokens() == 1 && WordLists.ORGANIZATION_WORDS.contains(word.characters());
     }
 
     private static Stream<Text> listBareNames(List<Text> readings, int matchingVersion) {

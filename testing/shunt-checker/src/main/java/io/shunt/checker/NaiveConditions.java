@@ -44,9 +44,13 @@ record NaiveConditions(
                         .toList(),
                 conditions.keyword().stream()
                         .flatMap(item -> Stream.concat(
-                                ItemSpellings.parseKeyword(item, matchingVersion)
+                                Stream.concat(
+                                                ItemSpellings.parseKeyword(item, matchingVersion),
+                                                ItemSpellings.parseLossySpellings(item, 3, matchingVersion))
                                         .map(text -> new Keyword(text, /* isWholeField= */ false)),
-                                ItemSpellings.parseListedKeywords(item, matchingVersion)
+                                Stream.concat(
+                                                ItemSpellings.parseListedKeywords(item, matchingVersion),
+                                                ItemSpellings.parseLossySpellings(item, 2, matchingVersion))
                                         .map(text -> new Keyword(text, /* isWholeField= */ true))))
                         .toList(),
                 conditions.hsPrefix().stream().map(NaiveCodes::keepDigits).toList(),

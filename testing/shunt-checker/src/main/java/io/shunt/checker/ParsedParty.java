@@ -37,7 +37,7 @@ record ParsedParty(
 
     private static ParsedParty parse(@Nullable String text, int version, Parsers parsers) {
         boolean mayBeTruncated = text != null && text.length() >= PartyPattern.MIN_TRUNCATED_FIELD_LENGTH;
-        boolean fillsNarrowLabel = text != null && text.length() >= 20 && version >= 6;
+        boolean fillsNarrowLabel = text != null && text.length() >= PartyName.MIN_TRUNCATED_LENGTH && version >= 6;
         return new ParsedParty(
                 text,
                 parsers.readings.parseField(text, version),

@@ -139,11 +139,12 @@ record PartyName(Text whole, NavigableSet<Integer> starts, NavigableSet<Integer>
                                         .contains(start + name.getLength()));
     }
 
-    static boolean isTruncation(Text field, Text longName, int version) {
+    static boolean isTruncation(Text field, Text longName, int version, boolean needsCutToken) {
         return field.characters().contains(longName.characters().substring(0, MIN_TRUNCATED_LENGTH))
                 && findStarts(field, version >= 6 ? FURTHER_LABEL_LEADING : LABEL_LEADING, field.getLength()).stream()
-                        .anyMatch(start ->
-                                field.getLength() - start >= MIN_TRUNCATED_LENGTH && field.isStartOf(longName, start));
+                        .anyMatch(start -> field.getLength() - start >= MIN_TRUNCATED_LENGTH
+                                && field.isStartOf(longName, start)
+                                && !(needsCutToken && longName.boundaries().get(field.getLength() - start)));
     }
 
     static boolean hasCommonFormOrConjunction(Text reading, int version) {

@@ -1,5 +1,7 @@
 package io.shunt.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -54,7 +56,13 @@ record PartyPattern(Text name, Scope scope, Set<String> removedInitials) {
             case UNSPACED -> field.readings().stream().anyMatch(text -> NaiveFuzzyNames.hasUnspaced(text, name));
             case TRUNCATED ->
                 field.truncatedReadings().stream()
-                        .anyMatch(text -> PartyName.isTruncation(text, name, field.version()));
+                        .anyMatch(text -> PartyName.isTruncation(
+                                text,
+                                name,
+                                field.version(),
+                                /* needsCutToken= */ requireNonNull(field.text())
+                                                .length()
+                                        < 20));
         };
     }
 
