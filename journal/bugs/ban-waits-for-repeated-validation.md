@@ -18,6 +18,6 @@ Skipping that evaluation was rejected: the conflicts of replacements and merges 
 
 **Open.** One ban still waits for the diff, the log entry's commit and its application. Versions are one chain, so a ban that follows the start of that commit cannot precede it.
 
-**Tests.** `LargeChangeTest.overtakenChangeIsStagedWithoutAnEvaluationForWhichBansWait` and `ChangeCacheTest`.
+**Tests.** `LargeChangeTest.overtakenChangeIsStagedWithoutAnEvaluationForWhichBansWait` and `ChangeCacheTest`. `banWaitsForTheLastEvaluationOfALargeChange` is expected to fail.
 
 **Cost.** A change that conflicts with its overtaker is indexed before it is refused. The leader holds the previous diff until the change ends.

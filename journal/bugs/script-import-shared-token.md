@@ -39,3 +39,17 @@ In 0.6.0, `--dir` gives a file the active version as its base only in a script. 
 A script cannot be protected: the external contract requires its import to replace the catalog, and its request equals an intended deletion. `ChangeResolverTest.localImportUnderASharedTokenDeletesAColleaguesBan` remains an expected failure.
 
 **Test.** `RulesCommandIT.localImportAtATerminalAsksBeforeItRemovesARuleOfItsOwnToken`.
+
+## Why scripts cannot be protected
+
+Take two histories under one token: (1) script A adds a ban, and script B imports a file without it; (2) one script sends the same two requests, and means to remove the ban.
+The external contract requires the ban to be gone after (2), with no further flag. The catalog gets the same bytes in both, so it must delete it in (1). The command could add what else it knows, but none of that separates them:
+
+| Further input | Equal in both histories, or different in (2) |
+| --- | --- |
+| The file's path or ids | A script may import files A, B and A |
+| The user and host | `--dir` is one machine's directory, and its scripts run as its owner. An HTTP change has neither |
+| The parent process, or the time since the ban | Each run of one cron job is a new process, and a test imports within milliseconds |
+| That the ban came from an edit | 0.3.0 refused that. The contract now gives the file the active version as its base |
+
+The identity has to come from the script, and `--source` is that: `scriptsThatShareATokenKeepEachOthersBansUnderTheirOwnSources`.

@@ -137,6 +137,16 @@ class ChangeResolverTest {
     }
 
     @Test
+    void scriptsThatShareATokenKeepEachOthersBansUnderTheirOwnSources() {
+        publishChange(RuleChange.replaceSource("second", List.of(URGENT)));
+        publishChange(RuleChange.replaceSource("first", List.of(createRule("jade", "jade"))));
+
+        cluster.callSuccessfully(createLocalImport(HORN, IVORY));
+
+        assertThat(getRules().rules()).extracting(Rule::id).containsExactly("horn", "ivory", "jade", "urgent");
+    }
+
+    @Test
     void longListShrinksOnlyWithAConfirmation() {
         upsertRules(createList("list", "Velmatek", 4_000));
         Rule truncated = createList("renamed", "VELMATEK", 2_000);

@@ -15,11 +15,13 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.CatalogResponse;
 import io.shunt.protocol.wire.GetRules;
 import io.shunt.protocol.wire.TokenRole;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,24 @@ class LargeChangeTest {
 
         assertThat(cluster.await(large).getVersion()).isEqualTo(3);
         assertThat(baseVersions).containsOnly(1L);
+    }
+
+    @Test
+    void banWaitsForTheLastEvaluationOfALargeChange() {
+        var isStaged = new AtomicBoolean();
+        var _ = cluster.network.observe((_, _, envelope) -> isStaged.compareAndSet(
+                false, envelope.getCatalog().getAnnouncement().hasStagedOffer()));
+        var _ = startChange(encodeUpserts(rules));
+        cluster.upsert("first");
+        long smallEvaluationNanos = cluster.evaluationNanos;
+        cluster.evaluationNanos = Duration.ofSeconds(1).toNanos();
+        cluster.runUntil(isStaged::get);
+        cluster.scheduler.runFor(Duration.ofMillis(200));
+        cluster.evaluationNanos = smallEvaluationNanos;
+
+        Duration latency = cluster.measure(() -> cluster.upsert("ban"));
+
+        KnownIssue.expectFailure("to be less than", () -> assertThat(latency).isLessThan(Duration.ofMillis(100)));
     }
 
     @Test
