@@ -19,7 +19,10 @@ A refusal was rejected, because it had no way back: a catalog that lacks its ver
 And the rules' scorers were checked against the names before the restore, which refused a backup with an appended scorer. They are now checked against the names after it, and again at the last page, in case of an activation in between.
 An activation between a recovery from older records and the restore cannot be told from those records, so the backup replaces it too.
 
-**Tests.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`, its two tests of an appended scorer, and three tests of a restore in `ScorerChangesTest`.
+Another tester (a model) found that a version which is dropped and published again loses the mark of having been active, so a file with retired scorers counted as newer, and a blocked scan cleared.
+The file's published version now counts as newer only if the backup shows no activation at all. Otherwise the backup's scorers apply, and queries are refused until the operator supplies or replaces them.
+
+**Tests.** `BackupTest.activatesTheScorersThatReplacedThoseOfTheClusterFile`, its two tests of an appended scorer, and four tests of a restore in `ScorerChangesTest`.
 `refusesAMissingScorerAtTheFirstPage` now activates other scorers in the target first, because its backup is otherwise restored.
 
 **Cost.** After such a restore, queries that need a score wait for the operator.

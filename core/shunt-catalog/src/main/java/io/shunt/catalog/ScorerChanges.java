@@ -147,15 +147,21 @@ public final class ScorerChanges {
         return isEarlierRecord || hasOutdatedClusterFile(current, backup);
     }
 
-    /** A file with a version that {@code backup} has published but never activated is newer than it. */
+    /**
+     * A file with a version that {@code backup} has published is newer than it only if the backup shows no activation at all,
+     * because a version that is dropped and published again loses {@code has_been_active}.
+     */
     private static boolean hasOutdatedClusterFile(ClusterState current, ClusterState backup) {
-        boolean hasOwnActivation = current.getScorerVersionsList().stream().anyMatch(ScorerVersion::getHasBeenActive);
-        return !hasOwnActivation
-                && KeptScorerVersions.findVersion(backup, current.getScorerDigest())
-                        .map(ScorerVersion::getHasBeenActive)
-                        .orElse(KeptScorerVersions.listVersions(backup)
-                                .getFirst()
-                                .getIsPublished());
+        boolean isFileReplaced = KeptScorerVersions.findVersion(backup, current.getScorerDigest())
+                        .isPresent()
+                && (hasActivation(backup) || backup.getScorerChangeVersion() > 0);
+        return !hasActivation(current)
+                && (isFileReplaced
+                        || KeptScorerVersions.listVersions(backup).getFirst().getIsPublished());
+    }
+
+    private static boolean hasActivation(ClusterState topology) {
+        return topology.getScorerVersionsList().stream().anyMatch(ScorerVersion::getHasBeenActive);
     }
 
     static void removeVersion(ClusterState.Builder topology, long digest) {

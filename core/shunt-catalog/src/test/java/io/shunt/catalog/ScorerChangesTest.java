@@ -12,6 +12,8 @@ import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScorerVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScorerChangesTest {
     private ClusterState state = ClusterState.newBuilder()
@@ -83,6 +85,22 @@ class ScorerChangesTest {
         ScorerChanges.restoreScorers(newCluster, state);
 
         assertThat(newCluster.getScorerDigest()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreReplacesTheClusterFilesRetiredScorersThatWerePublishedAgain(boolean isActivePublished) {
+        ClusterState.Builder newCluster = state.toBuilder().setCatalogId(6);
+        activateVersion(2, "risk");
+        if (isActivePublished) {
+            publishVersion(3, "risk");
+        }
+        activateVersion(3, "risk");
+        publishVersion(1, "risk");
+
+        ScorerChanges.restoreScorers(newCluster, state);
+
+        assertThat(newCluster.getScorerDigest()).isEqualTo(3);
     }
 
     @Test
