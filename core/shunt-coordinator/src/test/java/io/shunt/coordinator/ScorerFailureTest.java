@@ -119,6 +119,36 @@ class ScorerFailureTest {
     }
 
     @Test
+    void refusesQueriesAndStoresTheirScansUntilAWorkerHasTheActiveScorers() {
+        activateScorers(7);
+        cluster.workers.values().forEach(worker -> {
+            worker.scorerByDigest.remove(7L);
+            worker.component.onTopology(cluster.topology);
+        });
+        cluster.storeEverywhere(SCANS);
+        // The first query collects the workers' reports.
+        cluster.await(cluster.screen(SCANS, 2_000));
+
+        for (int count = 0; count < 20; count++) {
+            cluster.writtenScans.clear();
+            long startNanos = cluster.scheduler.nanoTime();
+            assertThat(cluster.await(cluster.screen(SCANS, 2_000)).getFailure().getMessage())
+                    .contains("cause=scorers", "shunt scorers publish");
+            assertThat(cluster.scheduler.nanoTime() - startNanos).isLessThan(MILLISECONDS.toNanos(100));
+            assertThat(cluster.await(cluster.sweep(2_000)).getFailure().getCode())
+                    .isEqualTo("INPUT_UNAVAILABLE");
+            cluster.scheduler.runFor(Duration.ofMillis(300));
+            assertThat(cluster.writtenScans).isEqualTo(SCANS);
+        }
+
+        cluster.workers
+                .values()
+                .forEach(worker -> worker.scorerByDigest.put(7L, StandInScorer.createWithoutCost("risk")));
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        assertExactResult(cluster.await(cluster.screen(SCANS, 150)), SCANS, 1);
+    }
+
+    @Test
     void scoresASlowRowForAQueryThatCanWait() {
         cluster.beforeScoring = (scan, processor) -> processor.sleep(isPoison(scan) ? MILLISECONDS.toNanos(700) : 0);
 

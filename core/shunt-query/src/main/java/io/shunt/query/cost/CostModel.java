@@ -47,6 +47,8 @@ public final class CostModel implements ScorerCosts {
     private double workerShare = 1;
     private double fairShare = 1;
     private double rowBytes = 200;
+    private long missingScorerDigest;
+    private long missingScorersEndNanos = Long.MIN_VALUE;
     // The scorers of the query that was planned last.
     private ScorerSet alwaysScorers = ScorerSet.NONE;
     private ScorerSet onDemandScorers = ScorerSet.NONE;
@@ -326,6 +328,24 @@ public final class CostModel implements ScorerCosts {
             }
         }
         return droppedCount > 0 && 2 * droppedCount >= usableCount;
+    }
+
+    /** Records that a worker has refused a row because it lacks {@code scorerDigest}. Returns false if that was just recorded. */
+    public boolean recordMissingScorers(long scorerDigest, long nowNanos) {
+        if (scorerDigest == missingScorerDigest && nowNanos < missingScorersEndNanos) {
+            return false;
+        }
+        missingScorerDigest = scorerDigest;
+        missingScorersEndNanos = nowNanos + NodeModel.FAULT_MEMORY_NANOS;
+        return true;
+    }
+
+    /** Returns whether a worker has just lacked {@code scorerDigest}, and the last report of each says that it cannot score. */
+    public boolean isMissingOnAllWorkers(long scorerDigest, long nowNanos) {
+        return nowNanos < missingScorersEndNanos
+                && scorerDigest == missingScorerDigest
+                && !intakePool.hasScoringWorker()
+                && !joinPool.hasScoringWorker();
     }
 
     public boolean hasWorkingScorers(long scorerDigest, ScorerSet taskScorers, long nowNanos) {

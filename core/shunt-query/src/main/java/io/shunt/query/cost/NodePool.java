@@ -192,6 +192,10 @@ public final class NodePool {
         return false;
     }
 
+    boolean hasScoringWorker() {
+        return nodes.stream().anyMatch(node -> !node.getLoad().getCannotScore());
+    }
+
     public double getUnusableShare() {
         return 1 - (double) countUsable(nodes) / Math.max(1, nodes.size());
     }

@@ -38,6 +38,13 @@ public final class NodeSelector {
         this.random = random;
     }
 
+    /** Probes the workers whose reports are old. */
+    void refreshWorkers(long nowNanos) {
+        for (NodePool pool : List.of(model.getIntakePool(), model.getJoinPool())) {
+            pool.getNodes().forEach(node -> health.refresh(node, nowNanos));
+        }
+    }
+
     /**
      * Selects a worker for the leading rows of {@code head}.
      *

@@ -167,6 +167,10 @@ public final class RowPipeline implements AdmissionController.Candidate {
         return inactiveScorerCosts != null;
     }
 
+    RowScheduler getScheduler() {
+        return scheduler;
+    }
+
     /** Returns where the costs of this query's scorers are learned. */
     ScorerCosts getScorerCosts() {
         return inactiveScorerCosts == null ? scheduler.getCostModel() : inactiveScorerCosts;
@@ -195,7 +199,7 @@ public final class RowPipeline implements AdmissionController.Candidate {
         if (row.state != Row.State.HELD) {
             return;
         }
-        if (scoreFailures.interceptRow(row)) {
+        if (scoreFailures.interceptRow(row, nowNanos)) {
             reuse.releaseClaims();
         } else {
             ledger.queueRow(row, null, nowNanos);

@@ -67,6 +67,13 @@ public final class RowScheduler {
         return config;
     }
 
+    /** Records that a worker lacks {@code scorerDigest}, and asks the quiet ones whether they can score. */
+    void recordMissingScorers(long scorerDigest, long nowNanos) {
+        if (model.recordMissingScorers(scorerDigest, nowNanos)) {
+            selector.refreshWorkers(nowNanos);
+        }
+    }
+
     public CostModel getCostModel() {
         return model;
     }

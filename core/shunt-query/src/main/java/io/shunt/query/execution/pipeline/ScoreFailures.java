@@ -2,7 +2,9 @@ package io.shunt.query.execution.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.FailedRow;
+import io.shunt.api.ShuntException;
 import io.shunt.protocol.ScoreStage;
 import io.shunt.protocol.ScorerSet;
 import io.shunt.protocol.codec.FailedRows;
@@ -78,7 +80,8 @@ public final class ScoreFailures {
     }
 
     /** Takes a held row if an earlier failure keeps it out of batches, and returns whether it did. */
-    boolean interceptRow(Row row) {
+    boolean interceptRow(Row row, long nowNanos) {
+        checkScorersExist(row, nowNanos);
         ScorerSet rowSuspectedScorers = recovery.getSuspectedRows().findScorers(getScorerDigest(), row.getKey());
         row.failedScorers = row.failedScorers.plus(rowSuspectedScorers);
         boolean isSuspected = rowSuspectedScorers.containsAny(listMissingScorers(row));
@@ -93,6 +96,17 @@ public final class ScoreFailures {
             isolationQueue.add(row);
         }
         return isSuspected || awaitIfOverdue(row);
+    }
+
+    /** Throws {@code INPUT_UNAVAILABLE} if {@code row} needs scorers that no worker has, because only an operator ends that. */
+    private void checkScorersExist(Row row, long nowNanos) {
+        if (pipeline.getScheduler().getCostModel().isMissingOnAllWorkers(getScorerDigest(), nowNanos)
+                && !listMissingScorers(row).isEmpty()) {
+            throw new ShuntException(
+                    ErrorCode.INPUT_UNAVAILABLE,
+                    "cause=scorers: no worker of this coordinator has scorer_digest=%016x; run shunt scorers publish with its files, or activate another version"
+                            .formatted(getScorerDigest()));
+        }
     }
 
     /** Lets a row wait for its overdue calls if it needs their scorer, and returns whether it does. */
@@ -198,6 +212,10 @@ public final class ScoreFailures {
         if (!row.listRequiredScorers(pipeline.getPlan()).contains(failure.getScorerIndex())) {
             dropFailure(row, attempt, failure, nowNanos);
             return;
+        }
+        if (failure.getCause() == ScoreFailure.Cause.OTHER_SCORERS) {
+            pipeline.getScheduler().recordMissingScorers(getScorerDigest(), nowNanos);
+            checkScorersExist(row, nowNanos);
         }
         boolean isQueryPaused = failure.getCause() == ScoreFailure.Cause.QUERY_PAUSED;
         if (isQueryPaused || failure.getCause() == ScoreFailure.Cause.SUSPECTED) {
