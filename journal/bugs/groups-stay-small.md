@@ -13,3 +13,6 @@
 **Tests.** `PlacementConvergenceTest`, and in `PlacementPlannerTest`: `zonedGroupShrinksToFive…`, `decommissionsAMemberUnderAnyQuorums` and `newStationGetsTheDefaultQuorums…`.
 
 **Cost.** One field of the topology, from cluster version 7. A group with W = 1 does not return to it.
+
+**Reductions before cluster version 7** have no such field, and a group of two with the default quorums can be the operator's choice. The audit trail of 0.5.0 has each change of a group's replicas, though.
+`finalize-upgrade` now marks each group of under four replicas that the trail shows with more (`GroupHistory`). Test: `FinalizeUpgradeTest.recordsAGroupThatWasReducedBeforeIt`.

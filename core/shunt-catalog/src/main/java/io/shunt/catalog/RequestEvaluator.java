@@ -16,6 +16,7 @@ import io.shunt.catalog.history.RuleTable;
 import io.shunt.catalog.history.StagedChange;
 import io.shunt.catalog.history.UpgradeSizes;
 import io.shunt.catalog.history.VersionDeltaBuilder;
+import io.shunt.catalog.placement.PlacementChanges;
 import io.shunt.catalog.placement.PlannedChanges;
 import io.shunt.catalog.proposal.ProposalEvaluator;
 import io.shunt.catalog.proposal.ProposalRepairs;
@@ -23,6 +24,7 @@ import io.shunt.catalog.proposal.ProposalViews;
 import io.shunt.catalog.proposal.Proposals;
 import io.shunt.catalog.recovery.FirstTopology;
 import io.shunt.catalog.scorer.ScorerUsage;
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.auth.Tokens;
 import io.shunt.protocol.codec.CatalogCodec;
@@ -283,6 +285,9 @@ final class RequestEvaluator {
         if (request.getHeader().hasFinalizeUpgrade()) {
             upgradeSizes.checkFinalization(
                     state, table, Topology.getClusterVersion(topology), request.getChangeCache());
+            if (!FeatureGate.V0_6.isOpen(state.topology())) {
+                topology = PlacementChanges.markEarlierReductions(topology, state.audit());
+            }
         }
         SecondOperator.checkOperatorCount(state.topology(), topology);
         topology = SecondOperator.removeRevokedRequests(state.topology(), topology);

@@ -9,9 +9,13 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.CatalogCommand;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
+import io.shunt.protocol.wire.GroupConfiguration;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.protocol.wire.ReconfigureGroup;
+import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.rules.MatchingVersion;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +57,27 @@ class FinalizeUpgradeTest {
                 TopologyChanges.apply(state.build(), createRequest(VERSION).build());
 
         assertThat(finalized.getIsRetentionUnconfirmed()).isEqualTo(wasForced);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsAGroupThatWasReducedBeforeIt(boolean isReduced) {
+        ReplicaGroup group = cluster.pin("coordinator-0").topology().getState().getGroups(0);
+        if (isReduced) {
+            cluster.callSuccessfully(CatalogRequest.newBuilder()
+                    .setReconfigureGroup(ReconfigureGroup.newBuilder()
+                            .setGroupId(group.getId())
+                            .setConfiguration(GroupConfiguration.newBuilder()
+                                    .addAllReplicas(group.getReplicasList().subList(0, 3))
+                                    .setWriteQuorum(2)
+                                    .setReadQuorum(2)))
+                    .build());
+        }
+
+        cluster.finalizeUpgrade();
+
+        assertThat(cluster.pin("coordinator-0").topology().getState().getDefaultSizeGroupIdsList())
+                .isEqualTo(isReduced ? List.of(group.getId()) : List.of());
     }
 
     @Test

@@ -39,6 +39,9 @@ public final class AuditEvents {
     /** The actor of what the leader does by itself. No token can have this name. */
     public static final String CATALOG_ACTOR = "(catalog)";
 
+    static final String CATALOG_STARTED = "catalog_started";
+    static final String GROUP_CHANGED = "group_changed";
+
     private static final int MAX_DETAILS_LENGTH = 2_500;
 
     private final ClusterState before;
@@ -112,7 +115,7 @@ public final class AuditEvents {
 
     public void addTopologyEvents() {
         if (before.getEpoch() == 0) {
-            addEvent("catalog_started", "", "member_count=" + after.getMembersCount());
+            addEvent(CATALOG_STARTED, "", "member_count=" + after.getMembersCount());
             addTokenEvents();
             return;
         }
@@ -257,7 +260,7 @@ public final class AuditEvents {
             List<String> previous = previousReplicasById.getOrDefault(group.getId(), List.of());
             if (!previous.equals(group.getReplicasList())) {
                 addEvent(
-                        "group_changed",
+                        GROUP_CHANGED,
                         Integer.toString(group.getId()),
                         "replicas=" + previous + " -> " + group.getReplicasList());
             }

@@ -1,6 +1,8 @@
 package io.shunt.catalog.placement;
 
 import io.shunt.api.ShuntException;
+import io.shunt.catalog.audit.AuditLog;
+import io.shunt.catalog.audit.GroupHistory;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.Quorums;
@@ -12,6 +14,7 @@ import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.SetDecommissioning;
 import io.shunt.protocol.wire.SetStationClosed;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -58,6 +61,19 @@ public final class PlacementChanges {
                 group -> nodeCount <= group.getReplicasCount()
                         && group.getReplicasCount() < Quorums.DEFAULT_REPLICA_COUNT
                         && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount())));
+    }
+
+    /** Returns {@code finalized} with a record of the groups that decommissions have reduced before cluster version 7. */
+    public static ClusterState markEarlierReductions(ClusterState finalized, AuditLog audit) {
+        Map<Integer, Integer> maxCountByGroupId = GroupHistory.computeMaxReplicaCounts(audit);
+        ClusterState.Builder topology = finalized.toBuilder();
+        markDefaultSize(
+                topology,
+                group -> group.getReplicasCount()
+                                < Math.min(
+                                        Quorums.DEFAULT_REPLICA_COUNT, maxCountByGroupId.getOrDefault(group.getId(), 0))
+                        && !finalized.getShrunkGroupIdsList().contains(group.getId()));
+        return topology.build();
     }
 
     /** Records that the groups for which {@code isLimited} holds grow to the default size when enough intake nodes exist. */
