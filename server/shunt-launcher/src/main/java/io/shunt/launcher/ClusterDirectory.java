@@ -227,6 +227,11 @@ public final class ClusterDirectory {
         return root.resolve("logs").resolve(nodeId + ".out");
     }
 
+    /** It exists from the erasure of a replaced node's data until the replacement is ready. */
+    public Path getReplacementFile(String nodeId) {
+        return getStatusFile(nodeId).resolveSibling(nodeId + ".replacing");
+    }
+
     public Path getStatusFile(String nodeId) {
         return root.resolve("run").resolve(nodeId + ".status");
     }

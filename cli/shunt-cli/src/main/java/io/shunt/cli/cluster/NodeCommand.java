@@ -20,6 +20,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.SetDraining;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -156,6 +157,10 @@ public final class NodeCommand {
                                     "Replaces an intake node although it may have the only copy of a confirmed scan.")
                     boolean allowsDataLoss)
             throws IOException, InterruptedException {
+        Path directory = options.connection.getDirectory();
+        if (directory != null && resumeReplacement(directory, nodeId)) {
+            return;
+        }
         CatalogRequest.Builder request = CatalogRequest.newBuilder();
         if (!allowsDataLoss) {
             try (ShuntClient client = options.connection.createClient()) {
@@ -164,7 +169,6 @@ public final class NodeCommand {
                                 .join());
             }
         }
-        Path directory = options.connection.getDirectory();
         MemberChange replacement = member -> changeMembers(
                 options.connection, request.setReplaceMember(member), nodeId + " is at " + member.getAddress());
         if (directory == null) {
@@ -177,13 +181,33 @@ public final class NodeCommand {
                 throw new IllegalArgumentException(
                         nodeId + " is running; stop it first with: shunt cluster stop " + nodeId);
             }
+            Path replacementFile = cluster.getDirectory().getReplacementFile(nodeId);
             launchMember(
                     cluster,
                     cluster.getDirectory().allocateMember(nodeId, previous.role(), previous.rack(), previous.cores()),
                     member -> {
                         replacement.apply(member);
                         DirectoryTrees.delete(cluster.getDirectory().getDataDirectory(nodeId));
+                        Files.writeString(replacementFile, member.getAddress());
                     });
+            Files.deleteIfExists(replacementFile);
+        }
+    }
+
+    /** Waits for the process that an interrupted replacement has started, and returns whether there is one. */
+    private boolean resumeReplacement(Path directory, String nodeId) throws IOException, InterruptedException {
+        try (LocalCluster cluster = ClusterCommand.openCluster(directory)) {
+            MemberConfig member = cluster.getDirectory().getConfig().getMember(nodeId);
+            Path replacementFile = cluster.getDirectory().getReplacementFile(nodeId);
+            boolean isStarted = Files.exists(replacementFile)
+                    && Files.readString(replacementFile).equals(member.address().toString())
+                    && cluster.findProcess(nodeId).isPresent();
+            if (isStarted) {
+                spec.commandLine().getOut().println("Continuing the interrupted replacement of " + nodeId);
+                awaitMember(cluster, nodeId);
+                Files.deleteIfExists(replacementFile);
+            }
+            return isStarted;
         }
     }
 
@@ -260,8 +284,12 @@ public final class NodeCommand {
         change.apply(member.toMember(cluster.getDirectory().getConfig().tls()));
         cluster.getDirectory().putMember(member);
         cluster.start(member.id());
-        cluster.awaitReady(List.of(member.id()), ClusterCommand.READY_TIMEOUT);
-        spec.commandLine().getOut().println(member.id() + " is ready");
+        awaitMember(cluster, member.id());
+    }
+
+    private void awaitMember(LocalCluster cluster, String nodeId) throws IOException, InterruptedException {
+        cluster.awaitReady(List.of(nodeId), ClusterCommand.READY_TIMEOUT);
+        spec.commandLine().getOut().println(nodeId + " is ready");
     }
 
     private void changeMembers(ConnectionOptions connection, CatalogRequest.Builder request, String outcome)

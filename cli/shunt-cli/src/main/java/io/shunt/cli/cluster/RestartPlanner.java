@@ -23,6 +23,9 @@ final class RestartPlanner {
     /** A batch does not raise the mean load of the remaining nodes of a pool above this, unless it has one of them. */
     private static final double MAX_REMAINING_LOAD = 0.8;
 
+    private final FleetStatus status;
+    private final List<ReplicaGroup> groups;
+    private final double maxShare;
     private final List<NodeStatus> nodes;
     private final List<Constraint> constraints = new ArrayList<>();
 
@@ -36,6 +39,9 @@ final class RestartPlanner {
 
     /** {@code maxShare} limits the share of the coordinators, intake nodes or join workers that is unavailable at once. */
     RestartPlanner(FleetStatus status, List<ReplicaGroup> groups, double maxShare) {
+        this.status = status;
+        this.groups = groups;
+        this.maxShare = maxShare;
         int leaderRack = status.getNodesList().stream()
                 .filter(node -> node.getId().equals(status.getCatalogLeader()))
                 .mapToInt(NodeStatus::getRack)
@@ -84,6 +90,41 @@ final class RestartPlanner {
                 .filter(constraint -> !constraint.allows(List.of(), nodeId))
                 .map(Constraint::description)
                 .findFirst();
+    }
+
+    /** Returns the unready nodes if only they prevent the restart of one of {@code nodeIds}, and else none. */
+    List<String> listAwaitedNodeIds(Set<String> nodeIds) {
+        return listObstacleIds(nodeIds, node -> !isReady(node));
+    }
+
+    /** Says how to avoid the outage of one of {@code nodeIds}. */
+    String describeRemedy(Set<String> nodeIds) {
+        List<String> obstacleIds = listObstacleIds(nodeIds, node -> !isServing(node));
+        return obstacleIds.isEmpty()
+                ? "repair or add nodes, or pass --allow-outage"
+                : "repeat the command once these nodes are ready and not drained: " + String.join(" ", obstacleIds);
+    }
+
+    /** Returns the nodes that meet {@code isObstacle}, if {@code nodeIds} cause an outage now, but none once those nodes serve. */
+    private List<String> listObstacleIds(Set<String> nodeIds, Predicate<NodeStatus> isObstacle) {
+        FleetStatus.Builder repairedStatus = status.toBuilder();
+        for (NodeStatus.Builder node : repairedStatus.getNodesBuilderList()) {
+            if (isObstacle.test(node.build())) {
+                node.setHealth(NodeStatus.Health.READY).clearUnreadyReason().clearRecoveringGroupCount();
+                if (node.getRole() != NodeRole.CATALOG && node.getRole() != NodeRole.COORDINATOR) {
+                    // A worker counts as scoring if it has this field, which the status of an unreachable one lacks.
+                    node.setScorerDigest("").clearCannotScore();
+                }
+            }
+        }
+        return causesOutage(nodeIds)
+                        && !new RestartPlanner(repairedStatus.build(), groups, maxShare).causesOutage(nodeIds)
+                ? listNodes(isObstacle).stream().map(NodeStatus::getId).toList()
+                : List.of();
+    }
+
+    private boolean causesOutage(Set<String> nodeIds) {
+        return nodeIds.stream().anyMatch(id -> findOutage(id).isPresent());
     }
 
     /** Divides the nodes into batches. A node that causes an outage is a batch of its own. */

@@ -118,8 +118,12 @@ final class RollingRestart {
             }
             FleetStatus status = readCurrentStatus(client);
             goal.checkCluster(status);
-            Set<String> selectedIds = selectNodes(status, goal);
             printDrains(status);
+            if (!isDryRun && !allowsOutage) {
+                status = awaitRedundancy(client, status, goal);
+            }
+            printSkippedNodes(status);
+            Set<String> selectedIds = selectNodes(status, goal);
             RestartPlanner planner = createPlanner(client, status);
             checkNoOutage(planner, selectedIds);
             if (isDryRun) {
@@ -181,16 +185,41 @@ final class RollingRestart {
         return status;
     }
 
+    /** Waits while only unready nodes prevent a restart, because the batch of an interrupted command may still be starting. */
+    private FleetStatus awaitRedundancy(ShuntClient client, FleetStatus firstStatus, Goal goal)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        List<String> printedIds = List.of();
+        for (FleetStatus status = firstStatus; ; status = readCurrentStatus(client)) {
+            List<String> awaitedIds = createPlanner(client, status).listAwaitedNodeIds(selectNodes(status, goal));
+            if (awaitedIds.isEmpty()
+                    || System.nanoTime() - startNanos > getTimeout().toNanos()) {
+                return status;
+            }
+            if (!printedIds.containsAll(awaitedIds)) {
+                getOut().println("Waiting up to %d s until these nodes are ready: %s"
+                        .formatted(timeoutSeconds, String.join(" ", awaitedIds)));
+                printedIds = awaitedIds;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void printSkippedNodes(FleetStatus status) {
+        status.getNodesList().stream()
+                .filter(node -> nodeIds.isEmpty() && node.getHealth() == NodeStatus.Health.UNREACHABLE)
+                .forEach(node -> spec.commandLine()
+                        .getErr()
+                        .println("shunt: warning: skipping " + node.getId() + ", which is unreachable"));
+    }
+
     private Set<String> selectNodes(FleetStatus status, Goal goal) {
         Set<String> unknownIds = new TreeSet<>(nodeIds);
         Set<String> selectedIds = new TreeSet<>();
         for (NodeStatus node : status.getNodesList()) {
             boolean isNamed = unknownIds.remove(node.getId());
-            if (nodeIds.isEmpty() && node.getHealth() == NodeStatus.Health.UNREACHABLE) {
-                spec.commandLine()
-                        .getErr()
-                        .println("shunt: warning: skipping " + node.getId() + ", which is unreachable");
-            } else if ((isNamed || nodeIds.isEmpty()) && !goal.isReached(node)) {
+            if ((isNamed || (nodeIds.isEmpty() && node.getHealth() != NodeStatus.Health.UNREACHABLE))
+                    && !goal.isReached(node)) {
                 selectedIds.add(node.getId());
             }
         }
@@ -296,7 +325,7 @@ final class RollingRestart {
                 .collect(Collectors.joining(", "));
         if (!allowsOutage && !outages.isEmpty()) {
             throw new IllegalArgumentException(
-                    "the cluster cannot serve without " + outages + "; repair or add nodes, or pass --allow-outage");
+                    "the cluster cannot serve without " + outages + "; " + planner.describeRemedy(selectedIds));
         }
     }
 

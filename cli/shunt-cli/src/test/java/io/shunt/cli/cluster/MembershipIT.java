@@ -18,6 +18,7 @@ import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.ReplicaGroup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -131,7 +132,12 @@ class MembershipIT {
 
         run("node", "replace", deadId);
 
-        assertThat(new Topology(readTopology()).findMember(deadId).getAddress()).isNotEqualTo(previousAddress);
+        String address = new Topology(readTopology()).findMember(deadId).getAddress();
+        assertThat(address).isNotEqualTo(previousAddress);
+        // A command that is killed after the start of the process leaves this file.
+        Files.writeString(CLUSTER.getDirectory().getReplacementFile(deadId), address);
+        assertThat(CLUSTER.run("node", "replace", deadId).output()).contains(deadId + " is ready");
+        assertThat(CLUSTER.run("node", "replace", deadId).errors()).contains(deadId + " is running");
         // Without this peer, every quorum needs the replacement.
         CLUSTER.getProcesses().kill(List.of(peerId));
         traffic.awaitRound();

@@ -33,6 +33,27 @@ class RestartPlannerTest {
     }
 
     @Test
+    void waitsForAStartingNodeInsteadOfRecommendingAnOutage() {
+        createFleet(new ClusterSpec().setNodeCounts(4, 2, 0, 2, 3), 0);
+        NodeStatus.Builder starting = status.getNodesBuilderList().stream()
+                .filter(node -> node.getId().equals("coordinator-0"))
+                .findFirst()
+                .orElseThrow();
+        Set<String> nodeIds = Set.of("coordinator-1", "rule-0");
+        assertThat(new RestartPlanner(status.build(), groups, 0.25).listAwaitedNodeIds(nodeIds))
+                .isEmpty();
+
+        starting.setHealth(NodeStatus.Health.UNREACHABLE);
+        assertThat(new RestartPlanner(status.build(), groups, 0.25).listAwaitedNodeIds(nodeIds))
+                .containsExactly("coordinator-0");
+
+        starting.setHealth(NodeStatus.Health.DRAINING);
+        var planner = new RestartPlanner(status.build(), groups, 0.25);
+        assertThat(planner.listAwaitedNodeIds(nodeIds)).isEmpty();
+        assertThat(planner.describeRemedy(nodeIds)).endsWith("not drained: coordinator-0");
+    }
+
+    @Test
     void keepsQuorumsWithinOneRack() {
         createFleet(new ClusterSpec().setNodeCounts(18, 8, 0, 2, 5).setRackCount(1), 0);
 
