@@ -8,6 +8,7 @@ import io.shunt.api.RuleSet;
 import io.shunt.catalog.witness.LogPositions;
 import io.shunt.protocol.codec.CatalogCodec;
 import io.shunt.protocol.wire.CatalogRequest;
+import io.shunt.testkit.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -220,6 +221,22 @@ class RatisLogIT {
         CatalogRequest pin =
                 CatalogRequest.newBuilder().setGetActiveVersion(true).build();
         assertThat(catalog.call(pin, Duration.ofSeconds(30)).getVersion()).isEqualTo(1);
+
+        catalog.stop(followers);
+        for (int index : followers) {
+            // A start deletes the links, so this makes its first write fail instead.
+            Path lockFile = catalog.getDirectory(index).resolve(RatisDirectory.GROUP_ID.getUuid() + "/in_use.lock");
+            Files.deleteIfExists(lockFile);
+            Files.createDirectory(lockFile);
+        }
+        catalog.start(followers);
+        catalog.restartCoordinator();
+
+        String failureCode =
+                catalog.call(pin, Duration.ofSeconds(2)).getFailure().getCode();
+        KnownIssue.expectFailure(
+                "CATALOG_UNAVAILABLE",
+                () -> assertThat(failureCode).as("a pin after their restart").isEmpty());
     }
 
     @Test
