@@ -303,7 +303,9 @@ public final class TopologyChanges {
             // That recovery could not ask the intake nodes for a retention that it had lost.
             RetentionIncreases.markUnconfirmed(topology);
         }
-        ClusterIdentities.storeClusterId(topology);
+        if (!FeatureGate.V0_6.isOpen(previous.getState()) && FeatureGate.V0_6.isOpen(topology.build())) {
+            ClusterIdentities.storeClusterId(topology);
+        }
     }
 
     private void createToken(TokenGrant grant) {

@@ -9,6 +9,7 @@ import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.GetBackupPage;
 import io.shunt.protocol.wire.GroupConfiguration;
+import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.ReconfigureGroup;
 import io.shunt.protocol.wire.ReplicaGroup;
 import io.shunt.protocol.wire.RestoreOptions;
@@ -98,19 +99,66 @@ class ClusterIdentityTest {
         recoverWithoutRecordsAndRestore();
 
         String reason = cluster.witnessById.get(NODE_ID).getUnreadyReason();
-        KnownIssue.expectFailure(
-                "unrelated catalog history", () -> assertThat(reason).isNull());
+        assertThat(reason).isNull();
+        assertAcceptsDisk();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeRefusesTheDiskOfACopyThatAForcedRecoveryHasMadeFromTheSameBackup(boolean hasOtherAddresses) {
+        recoverWithoutRecordsAndRestore();
+        if (hasOtherAddresses) {
+            changeAddresses(cluster);
+        } else {
+            cluster.directory = "/other";
+        }
+
+        recoverWithoutRecordsAndRestore();
+
+        assertRefusesDisk(cluster);
+    }
+
+    @Test
+    void nodeThatMissedARestoreBeforeTheFinalizationJoinsAfterIt() {
+        TestCluster unfinalized = TestCluster.createUnfinalized(3, 1);
+        unfinalized.upsert("ivory");
+        backup = readBackup(unfinalized);
+        unfinalized.witnessStoreById.keySet().retainAll(List.of(NODE_ID));
+        unfinalized.restartOnLog(List.of(), List.of(NODE_ID));
+        unfinalized.forceRecovery(NEW_GRANT);
+        restoreBackup(unfinalized, RestoreOptions.newBuilder());
+        unfinalized.finalizeUpgrade();
+
+        unfinalized.start(NODE_ID);
+
+        ClusterState topology = pinTopology(unfinalized);
+        assertThat(unfinalized.witnessById.get(NODE_ID).getUnreadyReason()).isNull();
+        assertThat(unfinalized.topologyById.get(NODE_ID).getState()).isEqualTo(topology);
+    }
+
+    @Test
+    void copyFromDisksAtOtherAddressesKeepsItsDisksAndRefusesThoseOfItsOriginal() throws IOException {
+        TestCluster copy = new TestCluster(3, 1, 2);
+        copyRecords(copy);
+        changeAddresses(copy);
+        copy.restartOnLog(List.copyOf(cluster.log.commands), List.of());
+        assertThat(copy.await(copy.startRecovery("catalog-0", null)).hasFailure())
+                .isFalse();
+        copy.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(copy.witnessById.values())
+                .allSatisfy(witness -> assertThat(witness.getUnreadyReason()).isNull());
+
+        moveDisk(cluster, copy);
+
+        assertRefusesDisk(copy);
+        copy.restart(NODE_ID);
+        assertRefusesDisk(copy);
     }
 
     @Test
     void nodeRefusesTheDiskOfAClusterThatWasCopiedFromTheSameDisks() throws IOException {
         TestCluster copy = new TestCluster(3, 1, 2);
-        cluster.scheduler.runFor(Duration.ofSeconds(3));
-        for (String nodeId : cluster.witnessStoreById.keySet()) {
-            copy.witnessStoreById
-                    .get(nodeId)
-                    .writeRecord(cluster.witnessStoreById.get(nodeId).readRecord());
-        }
+        copyRecords(copy);
         copy.restartOnLog(List.copyOf(cluster.log.commands), List.of());
         assertThat(pinTopology(copy).getCatalogId())
                 .isEqualTo(pinTopology(cluster).getCatalogId());
@@ -235,6 +283,23 @@ class ClusterIdentityTest {
         assertThat(unfinalized.witnessById.get(NODE_ID).getUnreadyReason()).isNull();
     }
 
+    private void copyRecords(TestCluster copy) throws IOException {
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        for (String nodeId : cluster.witnessStoreById.keySet()) {
+            copy.witnessStoreById
+                    .get(nodeId)
+                    .writeRecord(cluster.witnessStoreById.get(nodeId).readRecord());
+        }
+    }
+
+    private static void changeAddresses(TestCluster target) {
+        for (Member.Builder member : target.clusterFile.getMembersBuilderList()) {
+            // The simulated network would otherwise reach the node at its former address too.
+            target.network.addNode("former-" + member.getId()).startAt(member.getAddress());
+            member.setAddress("new-" + member.getAddress());
+        }
+    }
+
     private String readForcedRefusal() {
         return cluster.await(cluster.startRecovery("catalog-0", NEW_GRANT))
                 .getFailure()
@@ -268,7 +333,11 @@ class ClusterIdentityTest {
     }
 
     private ByteString readBackup() {
-        return cluster.callSuccessfully(CatalogRequest.newBuilder()
+        return readBackup(cluster);
+    }
+
+    private static ByteString readBackup(TestCluster source) {
+        return source.callSuccessfully(CatalogRequest.newBuilder()
                         .setGetBackupPage(GetBackupPage.getDefaultInstance())
                         .build())
                 .getPayload();

@@ -93,6 +93,9 @@ public final class TestCluster {
     /** Applies from a replica's next start. */
     long replicaHeapBytes = 4L << 30;
 
+    /** The location of the witnesses' stores. It applies from a node's next start. */
+    String directory;
+
     private TokenGrant defaultGrant = ADMIN;
 
     /** What the pins of this class request. */
@@ -116,6 +119,7 @@ public final class TestCluster {
 
     private TestCluster(int replicaCount, int workerCount, int coordinatorCount, long seed, int clusterVersion) {
         clusterFile.setClusterVersion(clusterVersion);
+        directory = "/cluster-" + seed;
         scheduler = new VirtualScheduler(seed);
         network = new SimulatedNetwork(scheduler);
         addMembers("catalog", NodeRole.CATALOG, replicaCount);
@@ -297,10 +301,14 @@ public final class TestCluster {
     }
 
     private CatalogWitness createWitness(NodeContext context) {
+        WitnessStore store = witnessStoreById.computeIfAbsent(context.nodeId(), _ -> new WitnessStore.InMemory());
+        if (store instanceof WitnessStore.InMemory inMemory) {
+            inMemory.setLocation(ByteString.copyFromUtf8(directory + "/" + context.nodeId()));
+        }
         try {
             return new CatalogWitness(
                     context,
-                    witnessStoreById.computeIfAbsent(context.nodeId(), _ -> new WitnessStore.InMemory()),
+                    store,
                     new SimulatedBackgroundExecutor((SimulatedEventLoop) context.loop(), () -> 100_000));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -28,6 +28,7 @@ import io.shunt.testkit.VirtualScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,6 +239,61 @@ class WitnessTest {
             restartWitnesses();
 
             assertThat(leader.acknowledge(1, 5, "A", "B")).doesNotContain("B");
+        }
+    }
+
+    @Test
+    void grantsNothingFromARecordThatItCannotSync() throws IOException {
+        assertThat(leader.acknowledge(1, 5, "A", "B")).containsExactly("A", "B");
+        AtomicBoolean isFailing = new AtomicBoolean(true);
+        storeById.replaceAll((_, store) -> new FailingStore(store, isFailing));
+        restartWitnesses();
+
+        List<String> releasedIds = candidate.acknowledge(1, 5, "A", "B");
+        assertThat(releasedIds).containsExactly("A");
+
+        isFailing.set(false);
+        scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(releasedIds).containsExactly("A", "B");
+    }
+
+    private record FailingStore(WitnessStore store, AtomicBoolean isFailing) implements WitnessStore {
+        @Override
+        public WitnessRecord readRecord() throws IOException {
+            return store.readRecord();
+        }
+
+        @Override
+        public void writeRecord(WitnessRecord record) throws IOException {
+            store.writeRecord(record);
+            syncRecord();
+        }
+
+        @Override
+        public void syncRecord() throws IOException {
+            if (isFailing.get()) {
+                throw new IOException("Input/output error");
+            }
+        }
+
+        @Override
+        public ByteString readLocation() throws IOException {
+            return store.readLocation();
+        }
+    }
+
+    @Test
+    void writesBothFilesAgainToSyncThem(@TempDir Path directory) throws IOException {
+        WitnessFile file = WitnessFile.open(directory.resolve("witness"), List.of());
+        List<Path> paths = List.of(file.path(), directory.resolve("witness.copy"));
+        for (Path path : paths) {
+            Files.setLastModifiedTime(path, FileTime.fromMillis(0));
+        }
+
+        file.syncRecord();
+
+        for (Path path : paths) {
+            assertThat(Files.getLastModifiedTime(path).toMillis()).isPositive();
         }
     }
 

@@ -66,11 +66,15 @@ public final class ClusterIdentities {
         return isOwn ? progress : DiskProgress.getDefaultInstance();
     }
 
-    /** Makes an approximate identity exact, once the cluster version permits that. */
+    /** Makes an approximate identity exact. Called once, when {@code topology} reaches cluster version 7. */
     public static void storeClusterId(ClusterState.Builder topology) {
         ClusterState state = topology.build();
-        if (FeatureGate.V0_6.isOpen(state) && getIdentity(state).getIsApproximate()) {
+        if (getIdentity(state).getIsApproximate()) {
             topology.getLineageBuilder().setClusterId(getClusterId(state));
+        }
+        if (getOriginalCatalogId(state) != state.getCatalogId()) {
+            // The earlier recoveries and restores have not recorded whose disks they took over.
+            topology.getLineageBuilder().setHasUnsurveyedDisks(true);
         }
     }
 
@@ -87,6 +91,7 @@ public final class ClusterIdentities {
                     .distinct()
                     .toList();
             topology.getLineageBuilder()
+                    .setHasUnsurveyedDisks(true)
                     .clearHasUnknownPredecessor()
                     .clearPredecessorClusterIds()
                     .addAllPredecessorClusterIds(clusterIds);

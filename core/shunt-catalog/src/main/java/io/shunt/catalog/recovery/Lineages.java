@@ -94,6 +94,7 @@ public final class Lineages {
                         .setClusterId(current.getClusterId())
                         .addAllPredecessorClusterIds(current.getPredecessorClusterIdsList())
                         .setHasUnknownPredecessor(current.getHasUnknownPredecessor())
+                        .setHasUnsurveyedDisks(current.getHasUnsurveyedDisks())
                         .setStationsLostAtMillis(current.getStationsLostAtMillis())
                         .setAcceptedLossAtMillis(
                                 Math.max(current.getAcceptedLossAtMillis(), lost.getAcceptedLossAtMillis()))

@@ -9,7 +9,6 @@ import io.shunt.catalog.distribution.EncodedTopology;
 import io.shunt.catalog.recovery.Lineages;
 import io.shunt.catalog.recovery.RevokedTokens;
 import io.shunt.protocol.ClusterIdentities;
-import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.BackgroundExecutor;
 import io.shunt.protocol.runtime.Component;
@@ -17,7 +16,6 @@ import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.runtime.Peer;
 import io.shunt.protocol.wire.CatalogGeneration;
-import io.shunt.protocol.wire.ClusterIdentity;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Envelope;
 import io.shunt.protocol.wire.HistoryHead;
@@ -50,13 +48,16 @@ public final class CatalogWitness implements Component {
     private final String nodeId;
     private final EventLoop loop;
     private final WitnessStore store;
+    private final ByteString location;
     private final BackgroundExecutor background;
 
     /** The replies that wait for the next write to start and finish. */
     private final List<Runnable> pendingReplies = new ArrayList<>();
 
     private WitnessRecord record;
-    private WitnessRecord durableRecord;
+    /** Null while the record that the store has returned may be in the page cache only. */
+    private @Nullable WitnessRecord durableRecord;
+
     private long grantedVoteId;
     private boolean isWriting;
     private ByteString topologyHash;
@@ -72,9 +73,21 @@ public final class CatalogWitness implements Component {
         loop = context.loop();
         this.store = store;
         this.background = background;
+        location = store.readLocation();
         record = store.readRecord();
-        durableRecord = record;
+        durableRecord = syncRecord(store) ? record : null;
         topologyHash = CatalogState.identifyTopology(record.getTopology()).getTopologyHash();
+    }
+
+    private static boolean syncRecord(WitnessStore store) {
+        try {
+            store.syncRecord();
+            return true;
+        } catch (IOException e) {
+            LOG.error(
+                    "cannot sync the witness record; this node does not count as a witness until a write succeeds", e);
+            return false;
+        }
     }
 
     /** Returns whether the node must not act on {@code topology}: it has promised a later generation, or recorded another history. */
@@ -101,15 +114,8 @@ public final class CatalogWitness implements Component {
         return !Generations.isNewer(state, recorded) || hasForeignRecord(state);
     }
 
-    /** Returns whether the disk belongs to a cluster that {@code topology} does not continue. */
     private boolean hasForeignRecord(ClusterState topology) {
-        ClusterIdentity identity = ClusterIdentities.getIdentity(topology);
-        ClusterIdentity recorded = ClusterIdentities.getIdentity(record.getTopology());
-        if (!record.hasTopology() || ClusterIdentities.continuesCluster(identity, recorded)) {
-            return false;
-        }
-        // Before cluster version 7, a restore does not record whether it has adopted the disks of its backup.
-        return FeatureGate.V0_6.isOpen(topology) || recorded.getClusterId() != identity.getOriginalCatalogId();
+        return DiskOwnership.isForeign(record, topology, nodeId, location);
     }
 
     /** Returns whether the witness has refused the last topology, and is unready for that. */
@@ -157,6 +163,7 @@ public final class CatalogWitness implements Component {
     private void setTopology(ClusterState topology) {
         record = record.toBuilder()
                 .setTopology(topology)
+                .setLocation(location)
                 .clearHasUnrecordedHistory()
                 .build();
         topologyHash = CatalogState.identifyTopology(topology).getTopologyHash();
@@ -275,7 +282,8 @@ public final class CatalogWitness implements Component {
         CatalogGeneration generation = request.getGeneration();
         if (generation.getNumber() > record.getGeneration().getNumber()
                 && record.hasTopology()
-                && request.getCatalogId() == record.getTopology().getCatalogId()) {
+                && request.getCatalogId() == record.getTopology().getCatalogId()
+                && !DiskOwnership.isOfRelocatedCopy(record, offeredTopology)) {
             enterGeneration(generation);
         }
         WitnessReply.Builder reply = WitnessReply.newBuilder()

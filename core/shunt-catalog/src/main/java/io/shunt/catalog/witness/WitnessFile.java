@@ -27,6 +27,7 @@ public record WitnessFile(Path path) implements WitnessStore {
     /** Format 2 adds the active versions, and format 3 replaces them by the generation and the head. */
     private static final int FORMAT_VERSION = 3;
 
+    private static final Path MACHINE_ID_PATH = Path.of("/etc/machine-id");
     private static final int HASH_BYTES = 32;
     private static final int RESERVE_BYTES = 64 << 10;
 
@@ -48,19 +49,27 @@ public record WitnessFile(Path path) implements WitnessStore {
             } catch (IOException e) {
                 LOG.warn("cannot create {}", path, e);
             }
-        } else {
-            // The previous process may have ended between a write and its sync.
-            for (Path unsynced : List.of(path, file.getCopyPath(), path.resolveSibling("."))) {
-                try {
-                    DurableFiles.sync(unsynced);
-                } catch (IOException e) {
-                    if (Files.exists(unsynced)) {
-                        LOG.warn("cannot sync {}", unsynced, e);
-                    }
-                }
-            }
         }
         return file;
+    }
+
+    /** After a failed fsync, Linux marks the pages clean, so a second fsync would succeed without writing them. */
+    @Override
+    public void syncRecord() throws IOException {
+        WitnessRecord record = readRecord();
+        if (record.getFormatVersion() != 0) {
+            writeRecord(record);
+            DurableFiles.sync(path.resolveSibling("."));
+        }
+    }
+
+    @Override
+    public ByteString readLocation() throws IOException {
+        ByteString machineId = Files.isReadable(MACHINE_ID_PATH)
+                ? ByteString.copyFrom(Files.readAllBytes(MACHINE_ID_PATH))
+                : ByteString.EMPTY;
+        return Sha256.hash(machineId.concat(
+                ByteString.copyFromUtf8(path.toAbsolutePath().normalize().toString())));
     }
 
     private static boolean containsFile(Path directory) throws IOException {
