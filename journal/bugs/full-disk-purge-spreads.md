@@ -25,3 +25,6 @@ A replica without a known loss does not inherit the premature part, by the rule 
 Both nodes stay unready and name `accept-loss`, which keeps the scans of the third. They cannot recover by themselves, because the third may have missed a store.
 
 **Test.** `RetentionBoundTest.twoFullDisksThatMissedAnIncreaseStayUnreadyUntilTheLossIsAccepted`. The fix was not run on real processes.
+
+**A regression of that fix**, found by an independent tester (a model): after a correction of the site's clocks every watermark is premature, so in a cluster that had ever increased its retention, one replaced disk took all peers for suspect.
+A merge reply now has the watermark of the peer's purges without a pin, and only that counts. Test: `RetentionBoundTest.replacedDiskRecoversAfterAnIncreaseAndACorrectionOfTheClocks`.

@@ -498,7 +498,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
         boolean isDurable = !store.writer.hasUnwrittenRowsToRead();
         boolean isFromServingPeer = isUsable && merge.wasPeerReady() && isDurable;
         boolean isPeerSuspect = merge.wasPeerSuspect()
-                || (state == ReplicaState.RECOVERING && loss.isSecondBadDisk(merge.getPeerWatermark()));
+                || (state == ReplicaState.RECOVERING && loss.isSecondBadDisk(merge.getPeerUnpinnedSecond()));
         if (isUsable && merge.scope.purpose() != Merge.Purpose.COPY) {
             recovery.recordMerge(merge, isPeerSuspect);
             if (!merge.wasPeerSuspect()) {

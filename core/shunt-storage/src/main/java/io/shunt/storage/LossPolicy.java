@@ -31,9 +31,9 @@ final class LossPolicy {
         return store.state.hasLostRows(groupId) || store.findDamagedFile() != null;
     }
 
-    /** Returns whether this replica has lost rows, and {@code peerWatermark} shows a purge that has missed an increase. */
-    boolean isSecondBadDisk(Watermark peerWatermark) {
-        return hasLostRows() && !isLossAccepted() && store.purgePolicy.hasMissedIncrease(peerWatermark.getSecond());
+    /** Returns whether this replica has lost rows, and a peer's purge up to {@code unpinnedSecond} has missed an increase. */
+    boolean isSecondBadDisk(long unpinnedSecond) {
+        return hasLostRows() && !isLossAccepted() && store.purgePolicy.hasMissedIncrease(unpinnedSecond);
     }
 
     /** Clears the durable record of a loss, if there is one and the recovered rows are on the disk. */

@@ -111,6 +111,7 @@ final class Merge {
     private boolean peerSuspect;
     private boolean peerCopied = true;
     private Watermark peerWatermark = Watermark.ZERO;
+    private long peerUnpinnedSecond;
     private long peerRowCount;
     private Cancellable timer = () -> {};
     private boolean ended;
@@ -174,6 +175,11 @@ final class Merge {
         return peerRowCount;
     }
 
+    /** Returns the watermark up to which the peer has purged without the catalog's retention, because its disk was full. */
+    long getPeerUnpinnedSecond() {
+        return peerUnpinnedSecond;
+    }
+
     Watermark getPeerWatermark() {
         return peerWatermark;
     }
@@ -203,6 +209,7 @@ final class Merge {
         peerSuspect |= reply.getSuspect();
         peerCopied &= reply.getHasCopied();
         peerWatermark = peerWatermark.unite(Watermark.decode(reply.getWatermarkSecond(), reply.getWatermarkHistory()));
+        peerUnpinnedSecond = Math.max(peerUnpinnedSecond, reply.getUnpinnedWatermarkSecond());
         peerRowCount = reply.getRowCount();
         if (scope.purpose() == Purpose.COPY && !peerReady) {
             end(false);

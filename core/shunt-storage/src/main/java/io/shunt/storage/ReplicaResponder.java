@@ -110,7 +110,8 @@ final class ReplicaResponder {
 
     private void sendReply(String peerId, RepairReply.Builder reply) {
         reply.setWatermarkSecond(store.state.getWatermarkSecond())
-                .setWatermarkHistory(store.state.getWatermark().getHistory());
+                .setWatermarkHistory(store.state.getWatermark().getHistory())
+                .setUnpinnedWatermarkSecond(store.state.getUnpinnedWatermarkSecond());
         sendToPeer(peerId, StorageMessage.newBuilder().setRepairReply(reply));
     }
 

@@ -220,6 +220,25 @@ class RetentionBoundTest {
                 .isEqualTo(RETENTION.toMillis());
     }
 
+    @Test
+    void replacedDiskRecoversAfterAnIncreaseAndACorrectionOfTheClocks() {
+        Duration retention = RETENTION.multipliedBy(10);
+        Duration error = RETENTION.multipliedBy(5);
+        cluster.increaseRetention(retention);
+        cluster.runFor(Duration.ofSeconds(5));
+        setClockError(error);
+        cluster.restartAll();
+        cluster.store(List.of(cluster.createScan(0, cluster.getTime().plus(error))));
+        cluster.runFor(retention.plusMinutes(3));
+        setClockError(Duration.ZERO);
+        cluster.store(cluster.createScans(1));
+
+        cluster.restart(0, new MemoryDisk());
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.get(0).replica.getUnreadyReason()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"disk before the correction", "disk after the correction", "member after the correction"})
     void replacementRefusesTheRangeThatFastClocksHavePurged(String replacement) {

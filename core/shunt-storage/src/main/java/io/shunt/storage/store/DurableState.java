@@ -151,7 +151,7 @@ public final class DurableState {
         }
     }
 
-    long getUnpinnedWatermarkSecond() {
+    public long getUnpinnedWatermarkSecond() {
         return unpinnedWatermarkSecond;
     }
 
