@@ -156,6 +156,24 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void nodesKeepTheNewAddressOfAMovedSoleReplicaUntilItsRecovery() {
+        TestCluster small = new TestCluster(1, 1);
+        small.upsert("ivory");
+        small.clusterFile.getMembersBuilder(0).setAddress("new:7000");
+
+        small.restartOnLog(List.copyOf(small.log.commands), List.of());
+
+        assertThat(small.topologyById.values())
+                .extracting(topology -> CatalogMessages.getAddress(topology, "catalog-0"))
+                .containsOnly("new:7000");
+        assertThat(small.replicaById.get("catalog-0").getUnreadyReason()).contains("shunt catalog recover");
+        assertThat(small.await(small.startRecovery("catalog-0", null)).hasFailure())
+                .isFalse();
+        small.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(small.pin("coordinator-0").ruleVersion()).isEqualTo(1);
+    }
+
+    @Test
     void nodeRefusesTheDiskOfAClusterThatWasCopiedFromTheSameDisks() throws IOException {
         TestCluster copy = new TestCluster(3, 1, 2);
         copyRecords(copy);
