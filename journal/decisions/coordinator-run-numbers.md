@@ -23,4 +23,6 @@ The evidence must be outside that disk. The options were compared by reasoning, 
 - Only a clean stop saves the number, in `decisions.run-N`. Any other stop is a gap already.
 
 **Limits.** Nobody knows of the later run if the catalog replicas return to disks from the same moment, and those six workers do too or never reached the run. If all disks of a cluster return to one moment, its state equals one in which the run never happened, so no design can report it.
+Registering with every worker would close the rest, but connects each coordinator to the whole fleet, which its shards avoid. Binding the disk to its machine and directory does not help, because a snapshot returns to both.
+`GapTest.oldDiskIsAGapIfNoDiskKnowsTheLaterRun` is the expected failure.
 The same holds for runs of 0.5.0, which leave no record elsewhere. Runs with `decision_log_mib: 0` do not register, and are outside P9.

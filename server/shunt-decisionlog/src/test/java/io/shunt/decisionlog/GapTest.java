@@ -19,6 +19,7 @@ import io.shunt.protocol.wire.RemovedCoordinator;
 import io.shunt.query.execution.result.Decisions;
 import io.shunt.storage.disk.Disk;
 import io.shunt.storage.disk.MemoryDisk;
+import io.shunt.testkit.KnownIssue;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -123,6 +124,28 @@ class GapTest {
         cluster.spoolFiles = backup;
 
         assertCovered(cluster.startCoordinator().readFeed(null).gaps(), time);
+    }
+
+    /** Known issue: this state equals one in which the later run never happened. */
+    @Test
+    void oldDiskIsAGapIfNoDiskKnowsTheLaterRun() {
+        var witnessDisk = new MemoryDisk();
+        cluster.startWitness("catalog-0", witnessDisk);
+        cluster.startCoordinator().runFor(Duration.ofSeconds(1));
+        cluster.stopCoordinator();
+        MemorySpool.Files backup = cluster.spoolFiles.copy();
+        MemoryDisk witnessBackup = witnessDisk.copy();
+        cluster.crashIntakes(0, 1, 2, 3);
+        Instant time = cluster.startCoordinator().getTime();
+        cluster.recordScreen("lost");
+        cluster.coordinator.crash();
+
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.startWitness(id, witnessBackup.copy()));
+        cluster.restartIntakes(0, 1, 2, 3);
+        cluster.spoolFiles = backup;
+
+        List<Gap> gaps = cluster.startCoordinator().readFeed(null).gaps();
+        KnownIssue.expectFailure("the gaps, expected one", () -> assertCovered(gaps, time));
     }
 
     @Test
