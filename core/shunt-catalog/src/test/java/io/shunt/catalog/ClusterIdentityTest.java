@@ -285,6 +285,33 @@ class ClusterIdentityTest {
                 .isGreaterThan(recovered.getLineage().getStationsLostAtMillis());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreAssumesALossOfScansOnlyIfTheRecordsPrecedeTheBackup(boolean areRecordsOld) throws IOException {
+        ReplicaGroup group = pinTopology(cluster).getGroups(0);
+        group.getReplicasList().forEach(id -> cluster.readyGroupIdsByNodeId.put(id, Set.of(group.getId())));
+        assertThat(pinTopology(cluster).getStartedGroupIdsList()).containsExactly(group.getId());
+        Map<String, WitnessRecord> recordById = new HashMap<>();
+        for (String nodeId : cluster.witnessStoreById.keySet()) {
+            recordById.put(nodeId, cluster.witnessStoreById.get(nodeId).readRecord());
+        }
+        cluster.upsert("coral");
+        backup = readBackup();
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        if (areRecordsOld) {
+            for (String nodeId : recordById.keySet()) {
+                cluster.witnessStoreById.get(nodeId).writeRecord(recordById.get(nodeId));
+            }
+        }
+        cluster.restartOnLog(List.of(), List.of());
+
+        restoreBackup(cluster, RestoreOptions.newBuilder().setVersionFloor(2).setNewToken(NEW_GRANT));
+
+        cluster.setDefaultGrant(NEW_GRANT);
+        assertThat(pinTopology(cluster).getLineage().getStationsLostAtMillis() > 0)
+                .isEqualTo(areRecordsOld);
+    }
+
     @Test
     void nodeThatMissedARecoveryJoinsBeforeTheUpgradeIsFinalized() {
         TestCluster unfinalized = TestCluster.createUnfinalized(3, 1);

@@ -349,12 +349,14 @@ public final class Backups {
         if (lineage.getAwaitsRestore()) {
             RetentionIncreases.markUnconfirmed(topology);
         }
-        // Without a record of the backup's catalog, either every disk is new, or one may have the scans of a station
-        // that followed the
-        // backup.
-        boolean hasRecord =
-                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup);
-        boolean mayLackScans = lineage.getAwaitsRestore() || (!hasRecord && backup.getStartedGroupIdsCount() > 0);
+        // Without a record of the backup's catalog, either every disk is new, or one may have the scans of a later
+        // station.
+        // Records that precede the backup are on old disks, which lack the later scans.
+        boolean hasCurrentRecord =
+                ClusterIdentities.getOriginalCatalogId(current) == ClusterIdentities.getOriginalCatalogId(backup)
+                        && hasSurvivors(current, backup.getEpoch(), backupVersion);
+        boolean mayLackScans =
+                lineage.getAwaitsRestore() || (!hasCurrentRecord && backup.getStartedGroupIdsCount() > 0);
         // The cluster file may only be out of date, and an omitted station may still have scans.
         if (mayLackScans || retiresStations(current, backup)) {
             topology.getLineageBuilder().setStationsLostAtMillis(wallTimeMillis);
