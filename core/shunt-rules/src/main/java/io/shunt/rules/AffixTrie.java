@@ -1,6 +1,7 @@
 package io.shunt.rules;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ final class AffixTrie {
 
     private final Node root = new Node();
     private final int step;
+
+    /** The upper half of the key of each start of an entry, in the direction of {@link #step}. */
+    private final BitSet prefixKeys = new BitSet();
 
     private static final class Node {
         /** The character that leads to each child. */
@@ -46,12 +50,20 @@ final class AffixTrie {
 
     private void addEntry(NormalizedText entry) {
         Node node = root;
+        var prefix = new PhraseHash();
         for (int index = step > 0 ? 0 : entry.length() - 1; index >= 0 && index < entry.length(); index += step) {
             if (!NormalizedText.isGap(entry.charAt(index))) {
                 node = node.findOrAddChild(entry.charAt(index));
+                prefix.append(entry.charAt(index));
+                prefixKeys.set(prefix.getKey(Terms.PARTY) >>> Short.SIZE);
             }
         }
         node.endsEntry = true;
+    }
+
+    /** Returns false only if no entry starts with the letters whose {@link PhraseHash} key, as a party, is {@code key}. */
+    boolean mayHavePrefix(int key) {
+        return prefixKeys.get(key >>> Short.SIZE);
     }
 
     boolean hasEntry(String phrase) {

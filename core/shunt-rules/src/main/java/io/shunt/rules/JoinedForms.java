@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
 import com.ibm.icu.text.Normalizer2;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -47,10 +48,14 @@ final class JoinedForms {
     private static final int LAST_SYLLABLE = 0xD7FF;
 
     // For each two letters in any case, the forms that end or start with them.
-    private static final String[][] TRAILING_FORMS_BY_END = new String[1 << 10][0];
-    private static final String[][] LEADING_FORMS_BY_START = new String[1 << 10][0];
+    private static final String[][] TRAILING_FORMS_BY_END = new String[1 << 10][];
+    private static final String[][] LEADING_FORMS_BY_START = new String[1 << 10][];
 
     static {
+        // An empty array for each pair would cost every word a cache miss.
+        String[] noForms = {};
+        Arrays.fill(TRAILING_FORMS_BY_END, noForms);
+        Arrays.fill(LEADING_FORMS_BY_START, noForms);
         Stream.concat(TRAILING_FORMS.stream(), CAPITALIZED_FORMS.stream())
                 .forEach(form -> addForm(TRAILING_FORMS_BY_END, form, form.length() - MIN_FORM_LENGTH));
         LEADING_FORMS.forEach(form -> addForm(LEADING_FORMS_BY_START, form, 0));
@@ -144,6 +149,9 @@ final class JoinedForms {
     }
 
     private static boolean hasLeadingForm(byte[] bytes, int start, int end, boolean isContinued) {
+        if (end - start < MIN_NAME_LENGTH + MIN_FORM_LENGTH && !isContinued) {
+            return false;
+        }
         for (String form : LEADING_FORMS_BY_START[packPair(bytes[start], bytes[start + 1])]) {
             if (end - start - form.length() >= (isContinued ? 0 : MIN_NAME_LENGTH) && hasFormAt(bytes, start, form)) {
                 return true;

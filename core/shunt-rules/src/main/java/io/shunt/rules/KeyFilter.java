@@ -37,6 +37,7 @@ final class KeyFilter {
     private int maxPhraseLength;
 
     private boolean hasLongName;
+    private boolean hasWholeDescription;
 
     /** A bit for each field that a {@code missing} condition names. */
     private int missingFieldMask;
@@ -128,13 +129,19 @@ final class KeyFilter {
             }
             hash.append(character);
         }
-        addKey(hash.getKey(kind));
+        addKey(hash.getPhraseKey(kind, scope));
+        hasWholeDescription |= scope.isWholeDescription(kind);
         maxPhraseLength = Math.max(maxPhraseLength, hash.getLength());
     }
 
     /** Returns whether a phrase has the scope {@link NameScope#TRUNCATED}. */
     boolean hasLongName() {
         return hasLongName;
+    }
+
+    /** Returns whether {@link NameScope#isWholeDescription} holds for a phrase. */
+    boolean hasWholeDescription() {
+        return hasWholeDescription;
     }
 
     /** Returns the most letters of a phrase that {@link FuzzySearch} finds, or 0 if there is none. */

@@ -144,6 +144,11 @@ public final class LegalForms {
         return starts;
     }
 
+    /** Returns false only if {@link #findStarts} finds no form in a name whose first token has the key {@code tokenKey}. */
+    boolean mayStartWith(int tokenKey) {
+        return forwardTrie.mayHavePrefix(tokenKey);
+    }
+
     /** Returns the phrase that remains of {@code name} without its leading and trailing forms. */
     String getCore(NormalizedText name) {
         int end = findEnds(name).nextSetBit(0);

@@ -71,6 +71,11 @@ enum NameScope {
         return this != TOKENS && this != WHOLE_NAME;
     }
 
+    /** Returns whether a phrase of this scope and {@code kind} matches only a description that has no other token. */
+    boolean isWholeDescription(int kind) {
+        return this == WHOLE_NAME && kind == Terms.KEYWORD;
+    }
+
     /** Returns whether a marked phrase differs from another of its rule only in the index of its key. */
     static boolean isCopy(CharSequence phrases, int markerStart) {
         return of(phrases.charAt(markerStart)).getMinEditedLength() < Integer.MAX_VALUE

@@ -55,6 +55,11 @@ final class PhraseHash {
         return computeKey(Terms.PARTY, hash, Integer.MIN_VALUE);
     }
 
+    /** Returns the key of a whole description, which its tokens do not have as a run in a longer one. */
+    static int computeDescriptionKey(long hash, int length) {
+        return computeKey(Terms.KEYWORD, hash, Integer.MIN_VALUE + length);
+    }
+
     /** Returns whether {@code nextLength} symbols, which must fit in a word, complete a block after {@code length}. */
     static boolean completesBlock(int length, int nextLength) {
         return (length & (BLOCK_LENGTH - 1)) + nextLength >= BLOCK_LENGTH && nextLength <= Long.BYTES;
@@ -112,6 +117,11 @@ final class PhraseHash {
 
     int getKey(int kind) {
         return computeKey(kind, hash, length);
+    }
+
+    /** Returns the key of the appended characters as a phrase of {@code scope}. */
+    int getPhraseKey(int kind, NameScope scope) {
+        return scope.isWholeDescription(kind) ? computeDescriptionKey(hash, length) : getKey(kind);
     }
 
     /** Like {@link #computeBlockKey}, for this run and its next character. */

@@ -214,14 +214,35 @@ final class PhraseSearch {
             }
             addTokens(kind, bytes, window, tokenMask, tokenCount > firstToken ? 1 : 0, filter, keys);
         }
-        if (mayBeTruncated) {
-            probeTruncatedNames(bytes, start, end, filter, keys);
+        if (mayBeTruncated && tokenCount > firstToken) {
+            // The end of a window may have cut the first token.
+            boolean mayHaveAffix = end - start > WINDOW_LENGTH
+                    || LegalForms.WITH_FURTHER_TITLES.mayStartWith(PhraseHash.computeKey(
+                            Terms.PARTY, tokens[2 * firstToken], (int) tokens[2 * firstToken + 1] & LENGTH_MASK));
+            probeTruncatedNames(bytes, start, end, mayHaveAffix, filter, keys);
+        }
+        if (kind == Terms.KEYWORD && filter.hasWholeDescription()) {
+            probeWholeDescription(firstToken, filter, keys);
         }
         return true;
     }
 
-    /** Probes the 16 symbols from the start of each token. It reads backwards, and keeps them in two words. */
-    private static void probeTruncatedNames(byte[] bytes, int start, int end, KeyFilter filter, IntList keys) {
+    private void probeWholeDescription(int firstToken, KeyFilter filter, IntList keys) {
+        long hash = 0;
+        int length = 0;
+        for (int token = firstToken; token < tokenCount; token++) {
+            hash = PhraseHash.concatenate(hash, length, tokens[2 * token]);
+            length += (int) tokens[2 * token + 1] & LENGTH_MASK;
+        }
+        probe(PhraseHash.computeDescriptionKey(hash, length), filter, keys);
+    }
+
+    /**
+     * Probes the 16 symbols from the start of the first token and, if a legal form or title may precede the name, of each other.
+     * It reads backwards, and keeps them in two words.
+     */
+    private static void probeTruncatedNames(
+            byte[] bytes, int start, int end, boolean mayHaveAffix, KeyFilter filter, IntList keys) {
         long firstWord = 0;
         long secondWord = 0;
         for (int index = end - 1; index >= start; index--) {
@@ -230,9 +251,18 @@ final class PhraseSearch {
                 secondWord = secondWord << Byte.SIZE | firstWord >>> (Long.SIZE - Byte.SIZE);
                 firstWord = firstWord << Byte.SIZE | bytes[index] | 0x20;
             }
-            if (index < tokenEnd && secondWord >>> (Long.SIZE - Byte.SIZE) != 0) {
-                probe(PhraseHash.computeTruncatedKey(firstWord ^ secondWord), filter, keys);
+            if (mayHaveAffix && index < tokenEnd) {
+                probeTruncatedName(firstWord, secondWord, filter, keys);
             }
+        }
+        if (!mayHaveAffix) {
+            probeTruncatedName(firstWord, secondWord, filter, keys);
+        }
+    }
+
+    private static void probeTruncatedName(long firstWord, long secondWord, KeyFilter filter, IntList keys) {
+        if (secondWord >>> (Long.SIZE - Byte.SIZE) != 0) {
+            probe(PhraseHash.computeTruncatedKey(firstWord ^ secondWord), filter, keys);
         }
     }
 

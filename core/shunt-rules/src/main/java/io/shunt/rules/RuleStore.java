@@ -459,7 +459,7 @@ final class RuleStore {
             } else {
                 var hash = PhraseHash.of(phrase);
                 addToNewRecord(PREFIX_COUNT, hash.countPrefixes());
-                key = hash.getKey(kind);
+                key = hash.getPhraseKey(kind, scope);
             }
             keysAndIndexes[index] = ((long) key << Integer.SIZE) | index;
         }

@@ -199,6 +199,44 @@ class RuleIndexTest {
                 .isOne();
     }
 
+    @Test
+    void selectsASeparatedKeywordOnlyForItsWholeDescription() {
+        RuleIndex index = buildIndex(Conditions.builder().keyword("spare parts, rotor blades"));
+
+        assertThat(countCandidates(index, "Acme", "Spare Parts")).isOne();
+        assertThat(countCandidates(index, "Acme", "spare parts for looms")).isZero();
+    }
+
+    @Test
+    void selectsALongNameFromALaterTokenOnlyAfterAnAffix() {
+        RuleIndex index = buildIndex(Conditions.builder().party("General Trading Dovrex Holdings"));
+
+        assertThat(countCandidates(index, "General Trading Dovre", "toys")).isOne();
+        assertThat(countCandidates(index, "O.O.O. General Trading Do", "toys")).isOne();
+        assertThat(countCandidates(index, "Messrs General Trading Do", "toys")).isOne();
+        assertThat(countCandidates(index, " ".repeat(54) + "Messrs General Trading Do", "toys"))
+                .isOne();
+        assertThat(countCandidates(index, "Sefemin General Trading d.o.o.", "toys"))
+                .isZero();
+    }
+
+    /** The other rules make the index too large for a delta segment. */
+    private static RuleIndex buildIndex(Conditions.Builder conditions) {
+        Conditions unmatched = Conditions.builder().origin("GB").build();
+        List<Rule> rules = IntStream.range(0, 100)
+                .mapToObj(n -> new Rule("r" + n, Action.BLOCK, "", n == 0 ? conditions.build() : unmatched))
+                .toList();
+        return RuleIndex.build(rules, SCORERS);
+    }
+
+    private static int countCandidates(RuleIndex index, String shipper, String description) {
+        Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P1")
+                .shipper(shipper)
+                .description(description)
+                .build();
+        return index.countBaseCandidates(locateFields(scan), new int[] {500, 500});
+    }
+
     private static List<String> drawIds(Random random, int maxCount) {
         return random.ints(random.nextInt(maxCount + 1), 0, 400)
                 .distinct()
