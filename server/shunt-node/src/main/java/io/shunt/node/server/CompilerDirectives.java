@@ -66,7 +66,17 @@ final class CompilerDirectives {
             "io/shunt/protocol/wire/Catalog*.*",
             "io/shunt/protocol/wire/Pin*.*");
 
-    /** A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded. */
+    /** The whole matcher, of which the warm-up selects the hot methods. */
+    private static final List<String> JOIN_PATTERNS = List.of("io/shunt/worker/*.*", "io/shunt/rules/*.*");
+
+    /** The warm-up has no such rules or scans. Their searches take most of a row's time, so they are never excluded. */
+    private static final List<String> SEARCH_PATTERNS =
+            List.of("io/shunt/rules/Fuzzy*.*", "io/shunt/rules/Lattice*.*", "io/shunt/rules/RuleStore.*Lattice*");
+
+    /**
+     * A recall or a large result runs these for each row, so they repay their compilation within a second, and are never excluded on
+     * its nodes. Join workers run some for one row in a hundred, and would all compile those in the same second of their traffic.
+     */
     private static final List<String> ROW_PATTERNS = List.of(
             "io/shunt/json/*.*",
             "io/shunt/storage/store/Page*.*",
@@ -94,9 +104,6 @@ final class CompilerDirectives {
             "io/shunt/rules/IntList.*",
             "io/shunt/rules/LongList.*",
             "io/shunt/rules/PhraseSearch.*",
-            "io/shunt/rules/Fuzzy*.*",
-            "io/shunt/rules/Lattice*.*",
-            "io/shunt/rules/RuleStore.*Lattice*",
             "io/shunt/rules/NormalizedText.*",
             "io/shunt/rules/TrigramFilter.mayOccur",
             "io/shunt/rules/KeyFilter.has*",
@@ -123,18 +130,22 @@ final class CompilerDirectives {
             case COORDINATOR -> COORDINATOR_PATTERNS;
             case INTAKE -> INTAKE_PATTERNS;
             case CATALOG -> CATALOG_PATTERNS;
-            default -> List.of("io/shunt/worker/*.*");
+            default -> JOIN_PATTERNS;
         };
-        return Stream.of(COMMON_PATTERNS, ROW_PATTERNS, rolePatterns).flatMap(List::stream);
+        return Stream.of(COMMON_PATTERNS, SEARCH_PATTERNS, ROW_PATTERNS, rolePatterns)
+                .flatMap(List::stream);
     }
 
     /** C2 may still replace its own code, which the JVM discards when a path such as an error's first runs. */
-    static void endWarmUp() throws IOException {
+    static void endWarmUp(NodeRole role) throws IOException {
         Stream<String> optimizedMethods = OPTIMIZED_METHOD
                 .matcher(runDiagnosticCommand("compilerCodelist"))
                 .results()
                 .map(method -> method.group(1).replace('.', '/') + "." + method.group(2));
-        restrictC2(Stream.concat(ROW_PATTERNS.stream(), optimizedMethods.distinct()), /* isBlocking= */ false);
+        boolean joinsRows = role == NodeRole.RULE || role == NodeRole.MIXED;
+        Stream<String> patterns =
+                Stream.concat(SEARCH_PATTERNS.stream(), joinsRows ? Stream.empty() : ROW_PATTERNS.stream());
+        restrictC2(Stream.concat(patterns, optimizedMethods.distinct()), /* isBlocking= */ false);
     }
 
     /** The JVM reads directives only from a file. The newest ones take precedence. */

@@ -64,7 +64,7 @@ final class JvmWarmUp implements WarmUpSchedule.Actions {
                 return;
             }
             if (CONFINES_C2) {
-                CompilerDirectives.endWarmUp();
+                CompilerDirectives.endWarmUp(member.role());
                 CompilerPacer.restoreThresholds();
             }
         }

@@ -42,7 +42,7 @@ public final class TrainingMain {
                     /* enablesFaults= */ true,
                     WARM_UP_ROUND_COUNT,
                     /* isCancelled= */ () -> false);
-            CompilerDirectives.endWarmUp();
+            CompilerDirectives.endWarmUp(NodeRole.COORDINATOR);
             HttpWarmUp.run();
             LoggerFactory.getLogger(TrainingMain.class).info("Warmed up with {} queries", answeredCount);
             LogConfigurator.flush();

@@ -300,11 +300,13 @@ final class WarmUp {
 
     /** A full-width digit takes the matcher's slow path. */
     private String createHsCode() {
-        return (random.nextInt(8) == 0 ? "８" : "8") + createDigits(3) + pick(List.of("", "", ".")) + createDigits(2);
+        String heading = (random.nextInt(8) == 0 ? "８" : "8") + createDigits(3);
+        return pick(List.of("%s%s", "%s%s", "%s.%s", "%s.%s.00")).formatted(heading, createDigits(2));
     }
 
+    /** The name is long enough to be searched as a truncated one. */
     private String createParty() {
-        return "Acme " + createWord() + " Ltd";
+        return "Acme " + createWord() + " Marine Trading Ltd";
     }
 
     private String createWord() {

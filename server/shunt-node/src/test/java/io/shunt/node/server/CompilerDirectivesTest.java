@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shunt.api.Action;
+import io.shunt.api.Conditions;
+import io.shunt.api.Rule;
+import io.shunt.api.Scan;
 import io.shunt.protocol.wire.NodeRole;
+import io.shunt.rules.RuleIndex;
 import java.io.IOException;
 import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,24 +27,37 @@ import org.junit.jupiter.api.Test;
 final class CompilerDirectivesTest {
     @Test
     void compilesOnlyTheRolesCodeWithC2AndOnlyDuringTheWarmUp() throws Exception {
+        assertThat(runMainClass(Node.class, "java.util.concurrent.TimeUnit::*"))
+                .containsPattern("b  4 +java.util.concurrent.TimeUnit::toMicros")
+                .containsPattern("b  3 +java.util.concurrent.TimeUnit::toHours")
+                .doesNotContainPattern("b  4 +java.util.concurrent.TimeUnit::toHours")
+                .doesNotContainPattern("b  4 +io.shunt.node.server.CompilerDirectivesTest");
+    }
+
+    @Test
+    void compilesAnyClassOfAJoinWorkersMatcherInTheWarmUpAndNoRarePathAfterIt() throws Exception {
+        assertThat(runMainClass(JoinWorker.class, "io.shunt.rules.*::*"))
+                .containsPattern("b  4 +io.shunt.rules.JoinedForms::")
+                .containsPattern("b  3 +io.shunt.rules.HsCodes::")
+                .doesNotContainPattern("b  4 +io.shunt.rules.HsCodes::");
+    }
+
+    /** Returns the log of the compilations, in which each of {@code methodPattern} is a separate one. */
+    private static String runMainClass(Class<?> mainClass, String methodPattern) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+PrintCompilation",
-                        "-XX:CompileCommand=dontinline,java.util.concurrent.TimeUnit::*",
+                        "-XX:CompileCommand=dontinline," + methodPattern,
                         "-Xbatch",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Node.class.getName())
+                        mainClass.getName())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
         assertThat(process.waitFor()).as(output).isZero();
-        assertThat(output)
-                .containsPattern("b  4 +java.util.concurrent.TimeUnit::toMicros")
-                .containsPattern("b  3 +java.util.concurrent.TimeUnit::toHours")
-                .doesNotContainPattern("b  4 +java.util.concurrent.TimeUnit::toHours")
-                .doesNotContainPattern("b  4 +io.shunt.node.server.CompilerDirectivesTest");
+        return output;
     }
 
     /** The JVM silently accepts a pattern for a class that has moved. */
@@ -73,6 +92,31 @@ final class CompilerDirectivesTest {
         return names;
     }
 
+    static final class JoinWorker {
+        private JoinWorker() {}
+
+        public static void main(String[] arguments) throws IOException {
+            var rule = new Rule(
+                    "r", Action.BLOCK, "", Conditions.builder().party("Dovrex").build());
+            RuleIndex index = RuleIndex.build(List.of(rule), List.of());
+            CompilerDirectives.beginWarmUp(NodeRole.RULE);
+            matchScans(index, "8");
+            CompilerDirectives.endWarmUp(NodeRole.RULE);
+            matchScans(index, "８");
+        }
+
+        /** A full-width {@code firstHsDigit} takes the matcher's slow path. */
+        private static void matchScans(RuleIndex index, String firstHsDigit) {
+            for (int number = 10_000; number < 30_000; number++) {
+                Scan scan = Scan.builder("intake-0", "1", Instant.EPOCH, "P1")
+                        .shipper("Dovrexian Trading")
+                        .hsCode(firstHsDigit + number)
+                        .build();
+                var _ = index.match(scan, new int[0]);
+            }
+        }
+    }
+
     static final class Node {
         private Node() {}
 
@@ -82,7 +126,7 @@ final class CompilerDirectivesTest {
             for (int index = 0; index < 1_000_000; index++) {
                 sum += SECONDS.toMicros(index);
             }
-            CompilerDirectives.endWarmUp();
+            CompilerDirectives.endWarmUp(NodeRole.RULE);
             for (int index = 0; index < 1_000_000; index++) {
                 sum += SECONDS.toHours(index);
             }
