@@ -323,6 +323,33 @@ class GapTest {
         assertThat(cluster.readFeed(null).gaps()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordFromBeforeANewCursorIsAGapOnlyIfItExpiresUnread(boolean isExpired) {
+        cluster = new TestCluster(2).startCoordinator();
+        cluster.recordScreen(1, "purged");
+        cluster.runFor(TestCluster.RETENTION);
+        Instant time = cluster.getTime();
+        cluster.recordScreen(1, "P");
+        cluster.runFor(TestCluster.RETENTION.minusMinutes(1));
+        Cancellable filter = cluster.network.drop(
+                (_, receiverId, envelope) -> envelope.getStorage().hasHistoryRequest()
+                        && TestCluster.listIds(4, 5, 6, 7).contains(receiverId));
+        String cursor = cluster.readPage(DecisionFeedRequest.fromStart()).cursor();
+        cluster.runFor(isExpired ? TestCluster.RETENTION.minusMinutes(2) : Duration.ZERO);
+        filter.cancel();
+
+        DecisionPage feed = cluster.readFeed(cursor);
+
+        if (isExpired) {
+            assertThat(feed.decisions()).isEmpty();
+            assertCovered(feed.gaps(), time);
+        } else {
+            assertThat(listParcels(feed.decisions())).containsExactly("P");
+            assertThat(feed.gaps()).isEmpty();
+        }
+    }
+
     private void removeCoordinator(String id, long clockOffsetMillis) {
         cluster.publishTopology(cluster.topology.getState().toBuilder()
                 .setEpoch(cluster.topology.getEpoch() + 1)

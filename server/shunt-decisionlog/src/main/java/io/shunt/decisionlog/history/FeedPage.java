@@ -1,5 +1,8 @@
 package io.shunt.decisionlog.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import io.shunt.api.DecisionHistory.Gap;
 import io.shunt.protocol.FeatureGate;
@@ -162,14 +165,27 @@ final class FeedPage {
                 .anyMatch(group -> !topology.isGroupEmpty(group.getId()) && getPositionNanos(group.getId()) == 0);
         long positionNanos = hasUnreadGroup ? 0 : getPositionNanos(topology);
         long knownNanos = cursor.getGroupsKnownThroughNanos();
-        cursor.setGroupsKnownThroughNanos(
-                knownNanos == 0 ? presentNanos : Math.max(knownNanos, Math.min(presentNanos, positionNanos)));
+        if (knownNanos != 0) {
+            cursor.setGroupsKnownThroughNanos(Math.max(knownNanos, Math.min(presentNanos, positionNanos)));
+        } else {
+            // A new cursor must pass every record of an unread group that is still retained.
+            cursor.setGroupsKnownThroughNanos(
+                    hasUnreadGroup ? computeRetainedFromNanos(topology, presentNanos) : presentNanos);
+        }
         FeedResponse.Builder response = FeedResponse.newBuilder()
                 .addAllBatches(batches)
                 .setCursor(FeedCursors.encode(cursor.build(), FeatureGate.V0_6.isOpen(topology.getState())))
                 .setPositionNanos(positionNanos);
         batches.clear();
         return response;
+    }
+
+    private static long computeRetainedFromNanos(Topology topology, long presentNanos) {
+        long retainedFromMillis = Topology.computeExpiredBeforeMillis(
+                topology.getState().getRetentionMillis(),
+                topology.getState().getRetentionIncrease(),
+                NANOSECONDS.toMillis(presentNanos));
+        return Math.max(1, MILLISECONDS.toNanos(retainedFromMillis));
     }
 
     private static long findEndNanos(List<HistoryPage> pages) {
