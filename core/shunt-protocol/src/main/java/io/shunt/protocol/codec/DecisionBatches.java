@@ -13,6 +13,7 @@ import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.ScanRecord;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -49,6 +50,13 @@ public final class DecisionBatches {
         return row.getRuleIdsCount() > 0 ? Verdict.INSPECT : Verdict.CLEAR;
     }
 
+    /** Returns the latest time that a query's records have on any clock. A lookup omits them only if it starts after that. */
+    public static long getLatestMillis(QueryDecisions query) {
+        return query.hasOverruledAtMillis()
+                ? Math.max(query.getAtMillis(), query.getOverruledAtMillis())
+                : query.getAtMillis();
+    }
+
     public static boolean hasParcel(ByteString scan, String parcel) {
         return ScanCodec.locateFields(scan)
                 .getText(ScanRecord.PARCEL_FIELD_NUMBER)
@@ -58,6 +66,17 @@ public final class DecisionBatches {
     /** Returns the gaps of {@code batch}, and its records of {@code parcel}. */
     public static DecisionBatch selectParcel(DecisionBatch batch, String parcel) {
         return selectRows(batch, row -> hasParcel(row.getScan(), parcel));
+    }
+
+    /** Returns the gaps of {@code batch}, and its records that do not precede {@code from} on every clock. */
+    static DecisionBatch selectFrom(DecisionBatch batch, Instant from) {
+        return batch.toBuilder()
+                .clearQueries()
+                .addAllQueries(batch.getQueriesList().stream()
+                        .filter(query ->
+                                !Instant.ofEpochMilli(getLatestMillis(query)).isBefore(from))
+                        .toList())
+                .build();
     }
 
     /** Returns the gaps of {@code batch}, and its records that list a rule or a shadow rule. */
@@ -85,12 +104,20 @@ public final class DecisionBatches {
         return selectQueries(batch, _ -> false);
     }
 
-    /** Consumers at different positions must agree on a record's partition, so this never changes. */
-    private static int computePartition(long queryId, int partitionCount) {
-        return (int) Math.unsignedMultiplyHigh(queryId * 0x9e3779b97f4a7c15L, partitionCount);
+    /**
+     * The partitions divide the unsigned range of this hash into equal parts. Consumers at different positions must agree on a record's
+     * partition, so this never changes.
+     */
+    public static long hashQueryId(long queryId) {
+        return queryId * 0x9e3779b97f4a7c15L;
     }
 
-    private static ByteString selectQueries(ByteString batch, LongPredicate isSelected) {
+    private static int computePartition(long queryId, int partitionCount) {
+        return (int) Math.unsignedMultiplyHigh(hashQueryId(queryId), partitionCount);
+    }
+
+    /** Returns the gaps, and the queries whose id {@code isSelected} accepts. No bytes stand for neither. It parses no record. */
+    public static ByteString selectQueries(ByteString batch, LongPredicate isSelected) {
         try {
             List<ByteString> fields = new ArrayList<>();
             boolean hasContent = false;

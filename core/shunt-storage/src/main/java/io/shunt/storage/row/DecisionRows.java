@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * The rows that hold decisions instead of a scan. The time of such a row is its feed time, and its first byte is one that
@@ -110,6 +111,22 @@ public final class DecisionRows {
         return Math.floorMod(keyLow, filter.getPartitionCount()) == filter.getPartitionIndex()
                 ? batch
                 : ByteString.EMPTY;
+    }
+
+    /**
+     * Passes the {@linkplain DecisionBatches#hashQueryId hash} of each query of a decision row to {@code consumer}. Returns false if a
+     * partition with none of those hashes may still select a part of the row.
+     */
+    public static boolean tryVisitPartitionHashes(byte[] rows, int offset, LongConsumer consumer) {
+        long keyLow = Rows.getKeyLow(rows, offset);
+        if (keyLow == PARTITIONED_KEY_LOW || keyLow == POSTDATED_KEY_LOW) {
+            return DecisionBatches.selectQueries(getBatch(rows, offset), queryId -> {
+                        consumer.accept(DecisionBatches.hashQueryId(queryId));
+                        return false;
+                    })
+                    .isEmpty();
+        }
+        return keyLow == RECALL_PAGE_KEY_LOW;
     }
 
     /** Returns a view of the encoded batch of a decision row. */

@@ -37,6 +37,9 @@ final class BlockReader {
                 addRow(block.decodeRow(rowIndex), 0);
             }
         }
+
+        /** Follows the rows of the block that ends at {@code endOffset} of the file. */
+        default void finishBlock(int endOffset) {}
     }
 
     private final Disk disk;
@@ -127,6 +130,7 @@ final class BlockReader {
             } else {
                 visitRows(data, Blocks.getRowsOffset(data, start), end, visitor);
             }
+            visitor.finishBlock(startOffset + end);
         }
     }
 

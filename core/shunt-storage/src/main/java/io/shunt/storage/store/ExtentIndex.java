@@ -2,7 +2,9 @@ package io.shunt.storage.store;
 
 import io.shunt.storage.row.RowFilter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The times that each part of a segment has rows of. A zone of the file has a few extents for each group, so a late row
@@ -13,6 +15,7 @@ final class ExtentIndex {
     private static final int MAX_EXTENTS_PER_ZONE = 4;
 
     private final List<Extent> extents = new ArrayList<>();
+    private final Map<Integer, List<Extent>> decisionExtentsByGroupId = new HashMap<>(2);
 
     /** Records rows in blocks that start no earlier than those of the previous call. */
     void add(Extent added) {
@@ -35,6 +38,11 @@ final class ExtentIndex {
         }
         if (nearest == null || (nearestDistance > 1 && extentCount < MAX_EXTENTS_PER_ZONE)) {
             extents.add(added.copy());
+            if (added.hasDecisions()) {
+                decisionExtentsByGroupId
+                        .computeIfAbsent(added.groupId, _ -> new ArrayList<>())
+                        .add(extents.getLast());
+            }
         } else {
             nearest.extend(added);
         }
@@ -47,6 +55,11 @@ final class ExtentIndex {
     /** The caller must not change them. */
     List<Extent> getExtents() {
         return extents;
+    }
+
+    /** Returns the extents with the decision rows of one group. The caller must not change them. */
+    List<Extent> getDecisionExtents(int groupId) {
+        return decisionExtentsByGroupId.getOrDefault(groupId, List.of());
     }
 
     /** Returns the extents that may have rows of {@code filter}, in order of their start. They can overlap. */

@@ -31,13 +31,15 @@ final class FeedRead implements HistoryReader.Read {
 
     private final int groupId;
     private final FeedQuery query;
+    private final PartitionIndex partitionIndex;
     private final List<HistoryPage.Row> rows = new ArrayList<>();
     private final long endNanos;
     private long toNanos;
     private long readBytes;
     private boolean isPlanned;
 
-    FeedRead(int groupId, FeedQuery query, GroupBuckets buckets) {
+    FeedRead(int groupId, FeedQuery query, GroupBuckets buckets, PartitionIndex partitionIndex) {
+        this.partitionIndex = partitionIndex;
         this.groupId = groupId;
         this.query = query;
         toNanos = query.getToNanos();
@@ -77,12 +79,12 @@ final class FeedRead implements HistoryReader.Read {
             if (segment.maxEpochSecond >= Rows.toEpochSecond(query.getFromNanos())
                     && segment.minEpochSecond <= Rows.toEpochSecond(toNanos)) {
                 int firstIndex = candidates.size();
-                addCandidates(segment, segment.extents.getExtents(), candidates);
+                addCandidates(segment, segment.extents.getDecisionExtents(groupId), candidates);
                 for (Candidate candidate : candidates.subList(firstIndex, candidates.size())) {
                     candidateBytes += candidate.extent().endOffset - candidate.extent().startOffset;
                     candidateEndNanos = Math.max(candidateEndNanos, candidate.extent().maxNanos + 1);
                 }
-                if (candidateBytes >= MAX_SCANNED_BYTES) {
+                if (candidateBytes / Math.max(1, query.getFilter().getPartitionCount()) >= MAX_SCANNED_BYTES) {
                     // The page cannot reach later rows, so the event loop need not visit the extents of their segments.
                     toNanos = Math.min(toNanos, candidateEndNanos);
                 }
@@ -124,8 +126,8 @@ final class FeedRead implements HistoryReader.Read {
                 toNanos = extent.minNanos;
                 return;
             }
-            scannedBytes += extent.endOffset - extent.startOffset;
-            blocks.readRows(candidate.segment(), extent.startOffset, extent.endOffset, this::addRow);
+            scannedBytes +=
+                    partitionIndex.readRows(blocks, candidate.segment(), extent, query.getFilter(), this::addRow);
         }
     }
 

@@ -91,6 +91,7 @@ public final class HistoryReader {
     private final BlockReader blocks;
     private final List<Lane> lanes = Stream.of(Kind.values()).map(Lane::new).toList();
     private final Map<Segment, ByteString> hitsBySealedSegment = new WeakHashMap<>();
+    private final PartitionIndex partitionIndex = new PartitionIndex(PartitionIndex.DEFAULT_MAX_BYTES);
     private int laneIndex;
     private boolean isRunning;
 
@@ -124,7 +125,7 @@ public final class HistoryReader {
     private Read createRead(HistoryRequest request) {
         int groupId = request.getGroup().getGroupId();
         return switch (request.getQueryCase()) {
-            case FEED -> new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId));
+            case FEED -> new FeedRead(groupId, request.getFeed(), store.index.getBuckets(groupId), partitionIndex);
             case STATISTICS -> new StatisticsRead(groupId, request.getStatistics(), hitsBySealedSegment);
             case RECALL_PAGE -> new RecallPageRead(groupId, request.getRecallPage());
             case PARCEL, QUERY_NOT_SET ->

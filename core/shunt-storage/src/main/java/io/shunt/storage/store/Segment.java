@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
     private static final Pattern FILE_NAME = Pattern.compile("0\\d{9}\\.segment");
 
+    /** Identifies this load of the file in a cache, which then does not retain the segment. */
+    final Object cacheKey = new Object();
+
     final SegmentFile file;
     final String fileName;
     /** Of a table, that of the last segment that it replaces. */
