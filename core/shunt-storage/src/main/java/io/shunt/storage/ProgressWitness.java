@@ -88,7 +88,7 @@ public final class ProgressWitness implements Component {
             recordProgress(message.getProgressReport().getNodeId(), message.getProgressReport());
             saveChanges();
         } else if (message.hasProgressQuery() && (isLoaded || (isFailing && isCoordinator(sender)))) {
-            sendProgress(sender);
+            sendProgress(sender, message);
         } else if (message.hasProgressQuery()) {
             waitingSenderByNodeId.put(sender.getId(), sender);
         }
@@ -132,15 +132,17 @@ public final class ProgressWitness implements Component {
         reportByNodeId.forEach(this::recordProgress);
         isLoaded = true;
         isFailing = false;
-        waitingSenderByNodeId.values().forEach(this::sendProgress);
+        waitingSenderByNodeId.values().forEach(sender -> sendProgress(sender, StorageMessage.getDefaultInstance()));
         waitingSenderByNodeId.clear();
         saveChanges();
     }
 
-    private void sendProgress(Peer intakeNode) {
-        intakeNode.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setProgressReply(getProgress(intakeNode.getId())))
-                .build());
+    private void sendProgress(Peer sender, StorageMessage query) {
+        StorageMessage.Builder reply = StorageMessage.newBuilder().setProgressReply(getProgress(sender.getId()));
+        if (query.hasClockSample()) {
+            reply.setClockSample(query.getClockSample().toBuilder().setWallTimeMillis(loop.wallTimeMillis()));
+        }
+        sender.send(Envelope.newBuilder().setStorage(reply).build());
     }
 
     private DiskProgress getProgress(String nodeId) {

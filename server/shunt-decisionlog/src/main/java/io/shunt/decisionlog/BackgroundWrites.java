@@ -3,6 +3,7 @@ package io.shunt.decisionlog;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.shunt.api.ErrorCode;
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.codec.Failures;
 import io.shunt.protocol.runtime.Cancellable;
@@ -109,19 +110,19 @@ final class BackgroundWrites {
         });
         Job job = jobs.removeFirst();
         jobs.add(job);
-        long atMillis = loop.wallTimeMillis();
-        runningWriteMillis = atMillis;
+        RecordClock.Time time = files.getTime();
+        runningWriteMillis = time.getEarliestMillis();
         List<Frame> frames = new ArrayList<>();
         spool.writeFile(
                 () -> {
                     while (frames.size() < FRAMES_PER_FILE && job.remainingItems.hasNext()) {
-                        frames.add(encoder.encodeFrame(
-                                job.decisions, job.remainingItems, atMillis, Shipper.TARGET_ROW_BYTES));
+                        frames.add(
+                                encoder.encodeFrame(job.decisions, job.remainingItems, time, Shipper.TARGET_ROW_BYTES));
                     }
                     return frames.stream().map(Frame::batch).toList();
                 },
                 fileId -> {
-                    files.addFile(fileId, frames, atMillis);
+                    files.addFile(fileId, frames, time.getEarliestMillis());
                     job.spooledCount += frames.stream()
                             .mapToInt(frame -> frame.parcelHashes().length)
                             .sum();
@@ -172,6 +173,7 @@ final class BackgroundWrites {
         return new DirectWrite(
                 loop,
                 files.getShipper(),
+                spool.getRun().getClock(),
                 directEncoder,
                 job.decisions,
                 job.spooledCount,

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.Pin;
 import io.shunt.protocol.Topology;
@@ -92,8 +93,7 @@ public final class DecisionLog implements Component, DecisionRecorder {
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
         if (lossDetector != null && envelope.getStorage().hasProgressReply() && sender.getTokenHash() == null) {
-            lossDetector.recordWitnessReply(
-                    sender.getId(), envelope.getStorage().getProgressReply());
+            lossDetector.recordWitnessReply(sender.getId(), envelope.getStorage());
         }
     }
 
@@ -102,9 +102,9 @@ public final class DecisionLog implements Component, DecisionRecorder {
         if (decisions.sizeBytes() > MAX_INLINE_BYTES || !spool.getRun().isRegistered()) {
             return false;
         }
-        long atMillis = loop.wallTimeMillis();
-        Frame frame = encoder.encodeFrame(decisions, decisions.items().iterator(), atMillis, Integer.MAX_VALUE);
-        if (!files.tryAppend(frame, atMillis)) {
+        RecordClock.Time time = files.getTime();
+        Frame frame = encoder.encodeFrame(decisions, decisions.items().iterator(), time, Integer.MAX_VALUE);
+        if (!files.tryAppend(frame, time.getEarliestMillis())) {
             return false;
         }
         recordCounter.add(decisions.count());

@@ -2,6 +2,7 @@ package io.shunt.decisionlog;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.protocol.runtime.Cancellable;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.query.execution.result.Decisions;
@@ -20,6 +21,7 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
 
     private final EventLoop loop;
     private final Shipper shipper;
+    private final RecordClock clock;
     private final FrameEncoder encoder;
     private final Decisions decisions;
     private final Iterator<Decisions.Decision> remainingItems;
@@ -37,6 +39,7 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
     DirectWrite(
             EventLoop loop,
             Shipper shipper,
+            RecordClock clock,
             FrameEncoder encoder,
             Decisions decisions,
             int spooledCount,
@@ -46,6 +49,7 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
         this.stallTimer = loop.schedule(STALL_NANOS, this::reportStall);
         this.loop = loop;
         this.shipper = shipper;
+        this.clock = clock;
         this.encoder = encoder;
         this.decisions = decisions;
         this.remainingItems = decisions.items().iterator();
@@ -72,7 +76,7 @@ final class DirectWrite implements Shipper.Owner, Cancellable {
         } else {
             unconfirmedCount++;
             shipper.ship(
-                    encoder.encodeFrame(decisions, remainingItems, loop.wallTimeMillis(), Shipper.TARGET_ROW_BYTES),
+                    encoder.encodeFrame(decisions, remainingItems, clock.getTime(loop), Shipper.TARGET_ROW_BYTES),
                     this);
             // The results of one iteration share their rows.
             loop.execute(remainingItems.hasNext() ? this::runStep : shipper::flush);

@@ -71,7 +71,13 @@ public final class FeedClock implements Component {
 
     /** Returns a time that a write quorum of the group should accept. */
     public long getFeedNanos(ReplicaGroup group) {
-        long ownNanos = MILLISECONDS.toNanos(Math.max(loop.wallTimeMillis(), window.getSteadyMillis()));
+        return getFeedNanos(group, 0);
+    }
+
+    /** Like {@link #getFeedNanos(ReplicaGroup)}, but the own clock counts as no earlier than {@code minMillis}. */
+    long getFeedNanos(ReplicaGroup group, long minMillis) {
+        long ownNanos =
+                MILLISECONDS.toNanos(Math.max(minMillis, Math.max(loop.wallTimeMillis(), window.getSteadyMillis())));
         List<Sample> samples = listRecentSamples(group);
         if (samples.isEmpty()) {
             return ownNanos;

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.shunt.api.RuleMatcher;
 import io.shunt.api.Verdict;
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.protocol.codec.DecisionBatches;
 import io.shunt.protocol.codec.ScanCodec;
 import io.shunt.protocol.wire.DecisionBatch;
@@ -39,11 +40,11 @@ final class FrameEncoder {
 
     /** Encodes the next of {@code remainingItems}, which has one, until the frame has about {@code targetBytes}. */
     Frame encodeFrame(
-            Decisions decisions, Iterator<Decisions.Decision> remainingItems, long atMillis, int targetBytes) {
+            Decisions decisions, Iterator<Decisions.Decision> remainingItems, RecordClock.Time time, int targetBytes) {
         try {
             // The frame's tag and length go in front at the end.
             size = MAX_FIELD_OVERHEAD_BYTES;
-            appendQueryFields(decisions, atMillis);
+            appendQueryFields(decisions, time);
             String station = null;
             int rowCount = 0;
             do {
@@ -62,7 +63,7 @@ final class FrameEncoder {
         }
     }
 
-    private void appendQueryFields(Decisions decisions, long atMillis) throws IOException {
+    private void appendQueryFields(Decisions decisions, RecordClock.Time time) throws IOException {
         Snapshot snapshot = decisions.snapshot();
         if (decisions.queryType() != previousType || !snapshot.equals(previousSnapshot)) {
             previousType = decisions.queryType();
@@ -76,9 +77,12 @@ final class FrameEncoder {
                     .build()
                     .toByteString();
         }
-        CodedOutputStream output = openOutput(sharedFields.size() + 2 * MAX_FIELD_OVERHEAD_BYTES);
+        CodedOutputStream output = openOutput(sharedFields.size() + 3 * MAX_FIELD_OVERHEAD_BYTES);
         output.writeRawBytes(sharedFields);
-        output.writeInt64(QueryDecisions.AT_MILLIS_FIELD_NUMBER, atMillis);
+        output.writeInt64(QueryDecisions.AT_MILLIS_FIELD_NUMBER, time.atMillis());
+        if (time.ownMillis() != time.atMillis()) {
+            output.writeInt64(QueryDecisions.OVERRULED_AT_MILLIS_FIELD_NUMBER, time.ownMillis());
+        }
         output.writeFixed64(QueryDecisions.QUERY_ID_FIELD_NUMBER, decisions.queryId());
         size += output.getTotalBytesWritten();
     }

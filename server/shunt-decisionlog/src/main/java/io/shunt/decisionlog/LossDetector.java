@@ -9,8 +9,8 @@ import io.shunt.protocol.Topology;
 import io.shunt.protocol.runtime.EventLoop;
 import io.shunt.protocol.runtime.NodeContext;
 import io.shunt.protocol.wire.CatalogLineage;
-import io.shunt.protocol.wire.DiskProgress;
 import io.shunt.protocol.wire.RemovedCoordinator;
+import io.shunt.protocol.wire.StorageMessage;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -64,7 +64,7 @@ final class LossDetector {
         }
     }
 
-    void recordWitnessReply(String witnessId, DiskProgress reply) {
+    void recordWitnessReply(String witnessId, StorageMessage reply) {
         registration.recordReply(witnessId, reply);
     }
 
@@ -103,7 +103,9 @@ final class LossDetector {
     private void checkRemovals(List<RemovedCoordinator> removals) {
         for (RemovedCoordinator removal : removals) {
             long endMillis = HistoryGaps.getGapEnd(removal).toEpochMilli();
-            if (knownRemovals != null && !knownRemovals.contains(removal) && endMillis < loop.wallTimeMillis()) {
+            if (knownRemovals != null
+                    && !knownRemovals.contains(removal)
+                    && endMillis < files.getTime().getLatestMillis()) {
                 files.addGap(
                         endMillis,
                         "the removal of coordinator=%s may be later than the catalog leader's clock said"

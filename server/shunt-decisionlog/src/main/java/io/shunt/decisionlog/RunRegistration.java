@@ -16,6 +16,7 @@ import io.shunt.protocol.wire.GroupProgress;
 import io.shunt.protocol.wire.Member;
 import io.shunt.protocol.wire.NodeRole;
 import io.shunt.protocol.wire.StorageMessage;
+import io.shunt.protocol.wire.WitnessClockSample;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 /**
  * Keeps the number of a coordinator's latest run outside its disk, with the {@code ProgressWitness} of each catalog replica. A disk
  * with another number is a copy from before a later run. A few intake nodes and join workers keep it too, and no run waits for those.
- * Only the first event loop calls it.
+ * Their replies also set the {@code RecordClock}. Only the first event loop calls it.
  */
 final class RunRegistration {
     private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
@@ -93,11 +94,20 @@ final class RunRegistration {
                 .map(Member::getId);
     }
 
-    void recordReply(String witnessId, DiskProgress reply) {
+    void recordReply(String witnessId, StorageMessage reply) {
         if (isClosed || !witnessIds.contains(witnessId)) {
             return;
         }
-        long number = ClusterIdentities.discardForeignProgress(clusterState, reply)
+        if (reply.hasClockSample()) {
+            WitnessClockSample sample = reply.getClockSample();
+            run.getClock()
+                    .addSample(
+                            witnessId,
+                            sample.getWallTimeMillis(),
+                            sample.getSentNanos(),
+                            context.loop().nanoTime());
+        }
+        long number = ClusterIdentities.discardForeignProgress(clusterState, reply.getProgressReply())
                 .getProgressByGroupIdOrDefault(ENTRY_ID, GroupProgress.getDefaultInstance())
                 .getIncarnation();
         boolean isFirstReply = numberByWitnessId.put(witnessId, number) == null;
@@ -160,7 +170,10 @@ final class RunRegistration {
                     .build());
         }
         witness.send(Envelope.newBuilder()
-                .setStorage(StorageMessage.newBuilder().setProgressQuery(true))
+                .setStorage(StorageMessage.newBuilder()
+                        .setProgressQuery(true)
+                        .setClockSample(WitnessClockSample.newBuilder()
+                                .setSentNanos(context.loop().nanoTime())))
                 .build());
     }
 }

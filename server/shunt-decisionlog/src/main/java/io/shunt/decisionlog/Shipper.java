@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.shunt.api.RowKey;
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.codec.DecisionBatches;
@@ -91,6 +92,7 @@ final class Shipper {
     private final EventLoop loop;
     private final QuorumWriter writer;
     private final FeedClock clock;
+    private final RecordClock recordClock;
     private final Runnable onProgress;
     private final ByteString coordinatorField;
     private final LongAdder retryCounter;
@@ -110,10 +112,11 @@ final class Shipper {
     private int rowCount;
 
     /** {@code onProgress} runs when {@link #canTakeBacklog} may have become true. */
-    Shipper(NodeContext context, QuorumWriter writer, FeedClock clock, Runnable onProgress) {
+    Shipper(NodeContext context, QuorumWriter writer, FeedClock clock, RecordClock recordClock, Runnable onProgress) {
         this.loop = context.loop();
         this.writer = writer;
         this.clock = clock;
+        this.recordClock = recordClock;
         this.onProgress = onProgress;
         coordinatorField = DecisionBatch.newBuilder()
                 .setCoordinator(LoopIds.getNodeId(context.nodeId()))
@@ -308,9 +311,11 @@ final class Shipper {
             ByteString payload,
             long timeoutNanos,
             Consumer<Boolean> onOutcome) {
+        // Statistics and the retention take a row's feed time for a bound on the times of its records.
+        long feedNanos = clock.getFeedNanos(group, recordClock.getTime(loop).atMillis());
         var row = new EncodedScan(
                 group.getStations(0),
-                Instant.EPOCH.plusNanos(clock.getFeedNanos(group) + postdatingNanos + (rowCount++ & 0xFFFF)),
+                Instant.EPOCH.plusNanos(feedNanos + postdatingNanos + (rowCount++ & 0xFFFF)),
                 new RowKey(loop.random().nextLong(), chooseKeyLow(hasGap, postdatingNanos)),
                 payload);
         // The writer may be in the middle of its own step.

@@ -1,5 +1,6 @@
 package io.shunt.decisionlog;
 
+import io.shunt.decisionlog.spool.RecordClock;
 import io.shunt.decisionlog.spool.Spool;
 import io.shunt.protocol.codec.DecisionCodec;
 import io.shunt.protocol.runtime.EventLoop;
@@ -95,7 +96,7 @@ final class SpoolFiles {
         this.loop = context.loop();
         this.spool = spool;
         this.clock = clock;
-        this.shipper = new Shipper(context, writer, clock, this::replayNextFile);
+        this.shipper = new Shipper(context, writer, clock, spool.getRun().getClock(), this::replayNextFile);
         gapCounter = context.metrics().getCounter("decision_log_gaps_total");
         // After each crash the counter is 1 again, so an alert needs this to see the next.
         context.metrics()
@@ -119,6 +120,10 @@ final class SpoolFiles {
 
     Shipper getShipper() {
         return shipper;
+    }
+
+    RecordClock.Time getTime() {
+        return spool.getRun().getClock().getTime(loop);
     }
 
     /** Returns false if the spool has no space. */
@@ -157,7 +162,7 @@ final class SpoolFiles {
 
     /** Ships a gap from {@code fromMillis}, unless that is 0, to the present. */
     void addGap(long fromMillis, String reason) {
-        long nowMillis = loop.wallTimeMillis();
+        long nowMillis = getTime().getLatestMillis();
         Instant from = fromMillis == 0 || fromMillis > nowMillis ? null : Instant.ofEpochMilli(fromMillis);
         LOG.warn("Decision records since {} may be missing: {}", from == null ? "an unknown time" : from, reason);
         gapCounter.increment();
@@ -202,7 +207,7 @@ final class SpoolFiles {
         return fileById.values().stream()
                 .filter(file -> !file.needsReplay || file.awaitsReplay())
                 .mapToLong(file -> file.firstMillis)
-                .reduce(loop.wallTimeMillis(), Math::min);
+                .reduce(getTime().getEarliestMillis(), Math::min);
     }
 
     /** Returns a time that no record precedes which is neither confirmed nor in the heap, if there is such a record. */

@@ -301,6 +301,10 @@ final class TestCluster {
         intakeByIndex.get(index).node().getLoop().stepWallClock(millis);
     }
 
+    void stepWitnessClock(String id, long millis) {
+        witnessById.get(id).getLoop().stepWallClock(millis);
+    }
+
     MemoryDisk getDisk(int index) {
         return intakeByIndex.get(index).disk();
     }

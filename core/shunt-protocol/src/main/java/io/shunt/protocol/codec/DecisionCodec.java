@@ -48,7 +48,7 @@ public final class DecisionCodec {
         final List<DecisionHistory.Gap> gaps = new ArrayList<>();
 
         void addBatch(ByteString batch) {
-            decodeBatch(batch, decisions, gaps);
+            decodeBatch(DecisionBatches.parse(batch), decisions, gaps);
         }
 
         void addAll(Records later) {
@@ -99,20 +99,23 @@ public final class DecisionCodec {
         List<Decision> decisions = new ArrayList<>();
         List<DecisionHistory.Log> logs = new ArrayList<>();
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
+        Instant start = Objects.requireNonNullElse(from, Instant.MIN);
         for (DecisionReport report : reports) {
             String coordinator = report.getCoordinator();
-            report.getEntriesList().forEach(entry -> decisions.add(decode(coordinator, entry)));
+            report.getEntriesList().stream()
+                    .map(entry -> decode(coordinator, entry))
+                    .filter(decision -> !decision.at().isBefore(start))
+                    .forEach(decisions::add);
             if (report.hasFrom()) {
                 logs.add(new DecisionHistory.Log(coordinator, ScanCodec.decodeTime(report.getFrom())));
             }
             report.getGapsList().forEach(gap -> gaps.add(decodeGap(coordinator, gap)));
-            report.getBatchesList().forEach(batch -> decodeBatch(batch, decisions, gaps));
+            report.getBatchesList()
+                    .forEach(batch -> decodeBatch(
+                            DecisionBatches.selectFrom(DecisionBatches.parse(batch), start), decisions, gaps));
         }
         decisions.sort(Comparator.comparing(Decision::at));
-        if (from != null) {
-            decisions.removeIf(decision -> decision.at().isBefore(from));
-            gaps.removeIf(gap -> gap.to() != null && gap.to().isBefore(from));
-        }
+        gaps.removeIf(gap -> gap.to() != null && gap.to().isBefore(start));
         Set<String> decisionIds = new HashSet<>();
         decisions.removeIf(decision -> !decisionIds.add(decision.decisionId()));
         return new DecisionHistory(
@@ -189,7 +192,8 @@ public final class DecisionCodec {
                 .forEach(rule -> (rule.getIsShadow() ? shadowRuleCounts : ruleCounts)
                         .put(rule.getRuleId(), rule.getScanCount()));
         List<DecisionHistory.Gap> gaps = new ArrayList<>();
-        response.getGapBatchesList().forEach(batch -> decodeBatch(batch, new ArrayList<>(), gaps));
+        response.getGapBatchesList()
+                .forEach(batch -> decodeBatch(DecisionBatches.parse(batch), new ArrayList<>(), gaps));
         return new RuleStatistics(
                 Collections.unmodifiableMap(ruleCounts),
                 Collections.unmodifiableMap(shadowRuleCounts),
@@ -205,8 +209,7 @@ public final class DecisionCodec {
                 gap.getReason());
     }
 
-    private static void decodeBatch(ByteString bytes, List<Decision> decisions, List<DecisionHistory.Gap> gaps) {
-        DecisionBatch batch = DecisionBatches.parse(bytes);
+    private static void decodeBatch(DecisionBatch batch, List<Decision> decisions, List<DecisionHistory.Gap> gaps) {
         batch.getGapsList().forEach(gap -> gaps.add(decodeGap(batch.getCoordinator(), gap)));
         new DecisionIterator(List.of(batch).iterator()).forEachRemaining(decisions::add);
     }

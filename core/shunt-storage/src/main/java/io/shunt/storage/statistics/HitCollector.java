@@ -15,6 +15,7 @@ import io.shunt.protocol.wire.DecisionGap;
 import io.shunt.protocol.wire.QueryDecisions;
 import io.shunt.protocol.wire.RowDecision;
 import io.shunt.protocol.wire.RuleHits;
+import io.shunt.protocol.wire.StatisticsQuery;
 import io.shunt.storage.row.DecisionRows;
 import io.shunt.storage.row.Rows;
 import java.io.IOException;
@@ -28,6 +29,9 @@ import java.util.Set;
 /** Extracts {@link RuleHits} from records. Most records list no rule, so it builds no message for those. Not thread-safe. */
 public final class HitCollector {
     private static final String TRUNCATED_REASON = "a record lists only some of the rules that matched its scan";
+
+    private static final String OVERRULED_REASON =
+            "the coordinator's clock disagreed with most other nodes', by whose clocks its screens are counted in another minute";
 
     /** An entry without its rule id and keys. */
     private static final int ENTRY_OVERHEAD_BYTES = 16;
@@ -54,7 +58,7 @@ public final class HitCollector {
                 switch (WireFormat.getTagFieldNumber(tag)) {
                     case DecisionBatch.COORDINATOR_FIELD_NUMBER -> coordinator = input.readString();
                     case DecisionBatch.GAPS_FIELD_NUMBER ->
-                        addGap(groupId, coordinator, DecisionGap.parseFrom(input.readBytes()));
+                        addGap(createGap(groupId, coordinator, DecisionGap.parseFrom(input.readBytes())));
                     case DecisionBatch.QUERIES_FIELD_NUMBER -> {
                         int length = input.readRawVarint32();
                         int start = input.getTotalBytesRead();
@@ -82,6 +86,17 @@ public final class HitCollector {
         RuleHits.Builder hits = RuleHits.newBuilder().addAllGaps(gaps);
         entryByKey.values().forEach(hits::addEntries);
         return hits.build();
+    }
+
+    /** Returns the encoded batches of the gaps of one group that may apply to {@code query}. */
+    public static List<ByteString> listGaps(RuleHits hits, int groupId, StatisticsQuery query) {
+        return hits.getGapsList().stream()
+                .filter(gap -> gap.getGroupId() == groupId)
+                .filter(gap -> !gap.hasCountedMinute()
+                        || gap.getCountedMinute() < query.getFromMinute()
+                        || gap.getCountedMinute() >= query.getToMinute())
+                .map(RuleHits.Gap::getBatch)
+                .toList();
     }
 
     /** Consumes a {@link QueryDecisions} of {@code length} bytes. */
@@ -115,6 +130,11 @@ public final class HitCollector {
 
     private void addQuery(int groupId, String coordinator, QueryDecisions query) {
         long minute = MILLISECONDS.toMinutes(query.getAtMillis());
+        long overruledMinute = MILLISECONDS.toMinutes(query.getOverruledAtMillis());
+        if (query.hasOverruledAtMillis() && overruledMinute != minute) {
+            addGap(createGap(groupId, coordinator, createMinuteGap(overruledMinute, OVERRULED_REASON))
+                    .setCountedMinute(minute));
+        }
         for (RowDecision row : query.getRowsList()) {
             if (row.getRuleIdsCount() + row.getShadowRuleIdsCount() > 0) {
                 long scanKey = ScanCodec.computeKey(row.getScan()).high();
@@ -122,11 +142,7 @@ public final class HitCollector {
                 addHits(groupId, minute, row.getShadowRuleIdsList(), /* isShadow= */ true, scanKey);
             }
             if (row.getIsShadowTruncated() || row.getOmittedRuleCount() > 0) {
-                Instant start = Instant.ofEpochSecond(60 * minute);
-                addGap(
-                        groupId,
-                        coordinator,
-                        DecisionCodec.encodeGap(start, start.plusMillis(59_999), TRUNCATED_REASON));
+                addGap(createGap(groupId, coordinator, createMinuteGap(minute, TRUNCATED_REASON)));
             }
         }
     }
@@ -145,11 +161,18 @@ public final class HitCollector {
         }
     }
 
-    private void addGap(int groupId, String coordinator, DecisionGap gap) {
-        ByteString batch = DecisionBatches.encodeGapBatch(coordinator, gap);
-        if (gaps.add(
-                RuleHits.Gap.newBuilder().setGroupId(groupId).setBatch(batch).build())) {
-            sizeBytes += ENTRY_OVERHEAD_BYTES + batch.size();
+    private static DecisionGap createMinuteGap(long minute, String reason) {
+        Instant start = Instant.ofEpochSecond(60 * minute);
+        return DecisionCodec.encodeGap(start, start.plusMillis(59_999), reason);
+    }
+
+    private static RuleHits.Gap.Builder createGap(int groupId, String coordinator, DecisionGap gap) {
+        return RuleHits.Gap.newBuilder().setGroupId(groupId).setBatch(DecisionBatches.encodeGapBatch(coordinator, gap));
+    }
+
+    private void addGap(RuleHits.Gap.Builder gap) {
+        if (gaps.add(gap.build())) {
+            sizeBytes += ENTRY_OVERHEAD_BYTES + gap.getBatch().size();
         }
     }
 }

@@ -97,8 +97,12 @@ final class ParcelRead extends IndexedRead {
         DecisionBatch origin = batch.toBuilder().clearQueries().clearGaps().build();
         for (QueryDecisions decisions : batch.getQueriesList()) {
             long atNanos = MILLISECONDS.toNanos(decisions.getAtMillis());
-            if (atNanos >= fromNanos) {
-                addRecords(atNanos, origin.toBuilder().addQueries(decisions));
+            long latestNanos = MILLISECONDS.toNanos(DecisionBatches.getLatestMillis(decisions));
+            if (latestNanos >= fromNanos) {
+                // A client of 0.5.0 drops what has an earlier at_millis, so no page may leave that to the next.
+                addRecords(
+                        atNanos >= fromNanos ? atNanos : latestNanos,
+                        origin.toBuilder().addQueries(decisions));
             }
         }
         for (DecisionGap gap : batch.getGapsList()) {

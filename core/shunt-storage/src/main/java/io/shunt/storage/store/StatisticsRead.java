@@ -117,9 +117,7 @@ final class StatisticsRead implements HistoryReader.Read {
 
     private void addHits(RuleHits hits) {
         counter.addHits(hits, groupId, query);
-        hits.getGapsList().stream()
-                .filter(gap -> gap.getGroupId() == groupId)
-                .forEach(gap -> gapBatches.add(gap.getBatch()));
+        gapBatches.addAll(HitCollector.listGaps(hits, groupId, query));
     }
 
     @Override

@@ -113,7 +113,7 @@ final class StatisticsLookup {
             report.getGapsList().forEach(gap -> addGap(report.getCoordinator(), gap));
         }
         RuleHits hits = collector.createHits();
-        hits.getGapsList().forEach(gap -> addGaps(gap.getBatch()));
+        HitCollector.listGaps(hits, 0, query).forEach(this::addGaps);
         var unconfirmed = new RuleCounter(MAX_KEY_COUNT);
         unconfirmed.addHits(hits, 0, query);
         counter.addSamples(unconfirmed.createSamples(MAX_KEY_COUNT), 1);
