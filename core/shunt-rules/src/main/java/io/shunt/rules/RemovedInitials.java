@@ -8,26 +8,36 @@ import java.util.TreeSet;
 /**
  * The letters that {@link MiddleInitials} removes from a name. A phrase of such a name ends with them, as control characters,
  * which hashes and filters take for gaps.
+ *
+ * @param entries each letter, after the end of the word that it follows. That end has a fixed length, and survives most damage
  */
-record RemovedInitials(Set<Character> letters) {
+record RemovedInitials(Set<String> entries) {
+    private static final int WORD_END_LENGTH = 3;
+    private static final String PADDING = " ".repeat(WORD_END_LENGTH);
+
     private static final int BITS_PER_CONTROL = 4;
     private static final int MAX_CONTROL = (1 << BITS_PER_CONTROL) - 1;
 
     static RemovedInitials fromName(String name) {
-        List<Character> letters = listSingleLetters(name);
-        listSingleLetters(MiddleInitials.removeInitials(name)).forEach(letters::remove);
-        return new RemovedInitials(new TreeSet<>(letters));
+        List<String> entries = listSingleLetters(name);
+        listSingleLetters(MiddleInitials.removeInitials(name)).forEach(entries::remove);
+        return new RemovedInitials(new TreeSet<>(entries));
     }
 
-    private static List<Character> listSingleLetters(String name) {
+    private static List<String> listSingleLetters(String name) {
         NormalizedText reading = ItemParts.getPlainReading(name);
-        List<Character> letters = new ArrayList<>();
-        for (int index = 0; index < reading.length(); index++) {
-            if (reading.isTokenStart(index) && reading.isTokenEnd(index + 1)) {
-                letters.add(reading.charAt(index));
+        List<String> entries = new ArrayList<>();
+        String wordEnd = PADDING;
+        for (int start = 0, end; start < reading.length(); start = end + 1) {
+            end = reading.findTokenEnd(start);
+            String token = reading.getPhrase(start, end);
+            if (token.length() == 1) {
+                entries.add(wordEnd + token);
+            } else {
+                wordEnd = (PADDING + token).substring(token.length());
             }
         }
-        return letters;
+        return entries;
     }
 
     /** Returns the start of the result of {@link #encodeSuffix} in a phrase, or {@code end} if it has none. */
@@ -40,29 +50,33 @@ record RemovedInitials(Set<Character> letters) {
     }
 
     static RemovedInitials decodeSuffix(CharSequence phrases, int start, int end) {
-        Set<Character> letters = new TreeSet<>();
+        Set<String> entries = new TreeSet<>();
         for (int index = start; index < end; ) {
-            int letter = 0;
-            for (int shift = 0; shift < Character.SIZE; shift += BITS_PER_CONTROL) {
-                letter |= phrases.charAt(index++) << shift;
+            char[] entry = new char[WORD_END_LENGTH + 1];
+            for (int bit = 0; bit < entry.length * Character.SIZE; bit += BITS_PER_CONTROL) {
+                entry[bit / Character.SIZE] |= (char) (phrases.charAt(index++) << (bit % Character.SIZE));
             }
-            letters.add((char) letter);
+            entries.add(new String(entry));
         }
-        return new RemovedInitials(letters);
+        return new RemovedInitials(entries);
     }
 
     String encodeSuffix() {
         var suffix = new StringBuilder();
-        for (char letter : letters) {
+        String.join("", entries).chars().forEach(character -> {
             for (int shift = 0; shift < Character.SIZE; shift += BITS_PER_CONTROL) {
-                suffix.append((char) ((letter >> shift) & MAX_CONTROL));
+                suffix.append((char) ((character >> shift) & MAX_CONTROL));
             }
-        }
+        });
         return suffix.toString();
     }
 
-    /** One spelling of a name may omit initials of another, but if each has one that the other lacks, they are two names. */
+    /** One spelling of a name may omit initials of another. If each has one that the other lacks after the same word, they are two names. */
     boolean contradicts(RemovedInitials other) {
-        return !letters.containsAll(other.letters) && !other.letters.containsAll(letters);
+        return entries.stream()
+                .filter(entry -> !other.entries.contains(entry))
+                .anyMatch(entry -> other.entries.stream()
+                        .anyMatch(otherEntry -> otherEntry.regionMatches(0, entry, 0, WORD_END_LENGTH)
+                                && !entries.contains(otherEntry)));
     }
 }

@@ -148,6 +148,9 @@ class MatchingVersion6Test {
             whole_name | Osvin P. Tarvelli | Tarvelli, Sheikh P. Osvin
             whole_name | TARVELLI, Sheikh Osvin | Osvin Q. Tarvelli
             tokens | Osvin P. Tarvelli | Osvin Tarvelli c/o Joris Q. Dijk
+            tokens | Osvin P. Tarvelli y Morenza | Osvin Tarvelli y Morenza, Block B Tower 2
+            tokens | Osvin P. Q. Tarvelli | Osvin P. Tarvelli y Cia
+            tokens | Osvin P. Tarvelli | TARVELLI, Sheikh Osvin c/o Joris Q. Dijk
             tokens | Ra'd O'Brien | O'Brien Ra'd
             fuzzy | Dr. Ra'd O'Brien | Ra'd Peter O'Brien
             fuzzy | Sa'id Tarvelli | Sa'id Ali Tarvelli
@@ -207,7 +210,7 @@ class MatchingVersion6Test {
             fuzzy | Jean-Pierre Dubois | Luc-Pierre Marie Dubois
             fuzzy | Imran Khan | I. Khan Metals
             fuzzy | Velmatek Bank Ltd | NorteBankLtd
-            tokens | Osvin P. Tarvelli | Tarvelli, Q. Osvin
+            tokens | TARVELLI, Osvin P. | Osvin Q. Tarvelli
             tokens | Quorvane C Precision Machinery | Quorvane D Precision Machi
             tokens | Jürgen P. Dvořák | J?rgen Q. Dvo??k
             whole_name | Jürgen P. Müller | J?rgen Q. M?ller

@@ -154,7 +154,8 @@ final class ItemSpellings {
                 && PartyName.findCore(Text.parsePlain(part)).getLength() - core.getLength() == removedCount) {
             (hasSeveralWords(rest) && !NaiveAddressing.hasOnlyCommonWords(core) ? names : wholeNames).add(rest);
         }
-        Set<String> initials = match == NameMatch.FUZZY ? Set.of() : NaiveAddressing.listRemovedInitials(part);
+        Set<NaiveAddressing.Initial> initials =
+                match == NameMatch.FUZZY ? Set.of() : NaiveAddressing.listRemovedInitials(part);
         return listPatterns(names, wholeNames, match, matchingVersion)
                 .map(pattern -> new PartyPattern(pattern.name(), pattern.scope(), initials));
     }

@@ -93,13 +93,36 @@ final class NaiveAddressing {
                 .collect(Collectors.joining());
     }
 
-    /** Returns the tokens of one code unit that {@link #removeInitials} removes. */
-    static Set<String> listRemovedInitials(String name) {
-        List<String> tokens = Text.parsePlain(name).listTokens();
-        List<String> keptTokens = Text.parsePlain(removeInitials(name)).listTokens();
-        return tokens.stream()
-                .filter(token -> token.length() == 1
-                        && Collections.frequency(tokens, token) > Collections.frequency(keptTokens, token))
+    /** A token of one code unit, and the last three of the nearest longer token before it. */
+    record Initial(String wordEnd, String letter) {}
+
+    static Set<Initial> listRemovedInitials(String name) {
+        List<Initial> initials = listInitials(name);
+        List<Initial> keptInitials = listInitials(removeInitials(name));
+        return initials.stream()
+                .filter(initial ->
+                        Collections.frequency(initials, initial) > Collections.frequency(keptInitials, initial))
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Initial> listInitials(String name) {
+        List<Initial> initials = new ArrayList<>();
+        String word = "";
+        for (String token : Text.parsePlain(name).listTokens()) {
+            if (token.length() > 1) {
+                word = token;
+            } else {
+                initials.add(new Initial(word.substring(Math.max(0, word.length() - 3)), token));
+            }
+        }
+        return initials;
+    }
+
+    /** Returns the word ends of the {@code initials} that {@code others} lack. */
+    static Set<String> listUnsharedWordEnds(Set<Initial> initials, Set<Initial> others) {
+        return initials.stream()
+                .filter(initial -> !others.contains(initial))
+                .map(Initial::wordEnd)
                 .collect(Collectors.toSet());
     }
 

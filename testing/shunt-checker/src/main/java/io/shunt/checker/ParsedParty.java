@@ -1,5 +1,6 @@
 package io.shunt.checker;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +50,15 @@ record ParsedParty(
     }
 
     /** Returns the spellings that are compared with a name from which {@code itemInitials} were removed. */
-    ParsedParty selectSpellings(Set<String> itemInitials) {
+    ParsedParty selectSpellings(Set<NaiveAddressing.Initial> itemInitials) {
         if (text == null || itemInitials.isEmpty()) {
             return this;
         }
-        Set<String> initials =
+        Set<NaiveAddressing.Initial> initials =
                 NaiveAddressing.listRemovedInitials(NaiveEscapes.unescapeText(NaiveEscapes.unfoldText(text)));
-        return initials.containsAll(itemInitials) || itemInitials.containsAll(initials)
+        return Collections.disjoint(
+                        NaiveAddressing.listUnsharedWordEnds(initials, itemInitials),
+                        NaiveAddressing.listUnsharedWordEnds(itemInitials, initials))
                 ? this
                 : parse(text, version, SPELLINGS_WITH_INITIALS);
     }

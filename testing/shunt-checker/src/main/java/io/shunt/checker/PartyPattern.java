@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** A variant of a {@code party} item, and how much of a field it must cover. */
-record PartyPattern(Text name, Scope scope, Set<String> removedInitials) {
+record PartyPattern(Text name, Scope scope, Set<NaiveAddressing.Initial> removedInitials) {
     static final int MIN_TRUNCATED_FIELD_LENGTH = 29;
 
     enum Scope {
