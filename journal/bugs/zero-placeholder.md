@@ -4,10 +4,15 @@
 
 **Cause.** The check for placeholders covered three fields and only `0`.
 
-**Fix.** The catalog refuses the first and the last. A CSV or xlsx file that is no export needs `'0` for that weight; JSON has no empty cells, so it is exempt.
+**Fix.** The catalog refuses the first and the last. A CSV or xlsx file that is no export needs `'0` for that weight.
 So does a `max_value_cents` of 0. The first fix accepted that if another row left the column empty, because a declared value of 0 is an ordinary thing to inspect.
 But one row that someone adds to a program's file then lets every placeholder pass, and nothing else in a file tells the two apart.
 
-**Tests.** `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and `rejectsAMaxValueOfZero…`.
+A tester then filled the empty cells of an export, and the absent fields of a JSON feed, with 0. An import now accepts those only if the catalog's rule has that bound.
+JSON has no escape, so a new `max_value_cents` of 0 stays valid there. A serializer that fills it fills `max_weight_g` too.
+
+Another showed that a spreadsheet stores a typed `'0` as the text `0` with the style `quotePrefix`, so the advice failed in xlsx. The reader now restores that quote.
+
+**Tests.** `RuleWorkbookTest.readsAZeroBoundOnlyIfItWasTypedWithAQuote`, `RuleFileTest.rejectsAZeroBoundInAnExportOrJsonUnlessItsRuleHasIt`, `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and `rejectsAMaxValueOfZero…`.
 
 **Cost.** A file that means either bound beside another condition must add the `'`.

@@ -81,7 +81,8 @@ public final class RuleCsv {
                 table.getBaseVersion(),
                 table.getBaseDigest(),
                 !text.endsWith("\n") && !text.endsWith("\r"),
-                /* isJson= */ false);
+                /* isJson= */ false,
+                table.getExportedZeros());
     }
 
     /** Returns the separator with which one of the first lines is a header. */

@@ -30,13 +30,15 @@ import org.jspecify.annotations.Nullable;
  * @param version the version that the file was exported from, if it records one
  * @param digest the digest of {@code version}, if the file records one; exports of 0.2.0 do not
  * @param lacksFinalLineBreak whether the file is CSV and its last row is unterminated, as in a truncated file
+ * @param doubtfulZeros those that are valid only if the catalog has them
  */
 public record RuleFile(
         List<Rule> rules,
         @Nullable Long version,
         @Nullable String digest,
         boolean lacksFinalLineBreak,
-        boolean isJson) {
+        boolean isJson,
+        List<DoubtfulZero> doubtfulZeros) {
     public static final int MAX_BYTES = 256 << 20;
 
     private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*[{\\]])");
@@ -81,6 +83,21 @@ public record RuleFile(
                                                 RuleField.quote(rule.id()), field, RuleField.quote(item), separator));
                     }
                 }
+            }
+        }
+    }
+
+    /** Throws {@link ShuntException} unless {@code storedRules} have each of {@link #doubtfulZeros}. The supplier is called only if there is one. */
+    public void checkZeros(Supplier<List<Rule>> storedRules) {
+        if (doubtfulZeros.isEmpty()) {
+            return;
+        }
+        Map<String, Rule> storedById = storedRules.get().stream().collect(Collectors.toMap(Rule::id, stored -> stored));
+        for (DoubtfulZero zero : doubtfulZeros) {
+            Rule stored = storedById.get(zero.ruleId());
+            if (stored == null || !DoubtfulZero.occursIn(stored, zero.bound())) {
+                throw ShuntException.invalidArgument(
+                        "rule %s: %s".formatted(RuleField.quote(zero.ruleId()), zero.describeProblem(isJson)));
             }
         }
     }
@@ -135,7 +152,7 @@ public record RuleFile(
     /** Reads the shape of {@code GET /v1/rules}, or its array alone. */
     private static RuleFile readJson(JsonInput input, List<String> scorerNames) {
         if (input.isArray()) {
-            return new RuleFile(readJsonRules(input, scorerNames), null, null, false, true);
+            return createJsonFile(readJsonRules(input, scorerNames), null, null);
         }
         Long version = null;
         String digest = null;
@@ -149,7 +166,16 @@ public record RuleFile(
                 default -> throw input.createUnknownFieldError();
             }
         }
-        return new RuleFile(input.requireField("rules", rules), version, digest, false, true);
+        return createJsonFile(input.requireField("rules", rules), version, digest);
+    }
+
+    /** A serializer writes 0 for every absent bound, so the weight reveals it. A declared value of 0 alone is ordinary. */
+    private static RuleFile createJsonFile(List<Rule> rules, @Nullable Long version, @Nullable String digest) {
+        List<DoubtfulZero> zeros = rules.stream()
+                .filter(rule -> DoubtfulZero.occursIn(rule, RuleField.MAX_WEIGHT_G))
+                .map(rule -> new DoubtfulZero(rule.id(), RuleField.MAX_WEIGHT_G))
+                .toList();
+        return new RuleFile(rules, version, digest, /* lacksFinalLineBreak= */ false, /* isJson= */ true, zeros);
     }
 
     private static List<Rule> readJsonRules(JsonInput input, List<String> scorerNames) {

@@ -45,6 +45,7 @@ final class RuleTable {
 
     private @Nullable Long baseVersion;
     private @Nullable String baseDigest;
+    private final List<DoubtfulZero> exportedZeros = new ArrayList<>();
 
     RuleTable(RuleCollector collector, boolean commaGroupsDigits) {
         this.collector = collector;
@@ -72,6 +73,10 @@ final class RuleTable {
     @Nullable
     String getBaseDigest() {
         return baseDigest;
+    }
+
+    List<DoubtfulZero> getExportedZeros() {
+        return exportedZeros;
     }
 
     static String formatAddress(int rowIndex, int columnIndex) {
@@ -142,28 +147,24 @@ final class RuleTable {
         }
         builder.setText(RuleField.NOTE, String.join("; ", notes));
         Rule rule = builder.build();
-        for (RuleField bound : List.of(RuleField.MAX_WEIGHT_G, RuleField.MAX_VALUE_CENTS)) {
-            if (hasDoubtfulZero(bound, rule, cells)) {
-                throw ShuntException.invalidArgument(describeZeroBound(bound, rowIndex));
+        for (RuleField bound : DoubtfulZero.BOUNDS) {
+            if (DoubtfulZero.occursIn(rule, bound)
+                    && !RuleField.strip(cells.get(columns.indexOf(bound))).startsWith("'")) {
+                addZero(new DoubtfulZero(rule.id(), bound), rowIndex);
             }
         }
         return rule;
     }
 
-    /** Programs write 0 for an empty cell. An export has that bound only if the catalog does. */
-    private boolean hasDoubtfulZero(RuleField bound, Rule rule, List<String> cells) {
-        return baseDigest == null
-                && bound.getValues(rule).equals(List.of("0"))
-                && !RuleField.strip(cells.get(columns.indexOf(bound))).startsWith("'")
-                && RuleField.ALL.stream()
-                        .anyMatch(other -> other != bound
-                                && other.isCondition()
-                                && !other.getValues(rule).isEmpty());
-    }
-
-    private String describeZeroBound(RuleField bound, int rowIndex) {
-        return "%s=0 looks like a placeholder for no value, and would keep the rule's other conditions from matching; clear each such cell, or write '0 if it is meant (%s)"
-                .formatted(bound, formatAddress(rowIndex, columns.indexOf(bound)));
+    /** An export's 0 may be the catalog's, which only {@link RuleFile#checkZeros} can tell. */
+    private void addZero(DoubtfulZero zero, int rowIndex) {
+        if (baseDigest == null) {
+            throw ShuntException.invalidArgument("%s (%s)"
+                    .formatted(
+                            zero.describeProblem(/* isJson= */ false),
+                            formatAddress(rowIndex, columns.indexOf(zero.bound()))));
+        }
+        exportedZeros.add(zero);
     }
 
     /**

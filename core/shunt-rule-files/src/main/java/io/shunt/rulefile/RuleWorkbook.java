@@ -88,7 +88,8 @@ final class RuleWorkbook {
                 table.getBaseVersion(),
                 table.getBaseDigest(),
                 /* lacksFinalLineBreak= */ false,
-                /* isJson= */ false);
+                /* isJson= */ false,
+                table.getExportedZeros());
     }
 
     /** Gives each row of {@code range} the value that the merged cell displays, which is that of its first cell. */
@@ -167,13 +168,15 @@ final class RuleWorkbook {
 
     private String formatCell(Cell cell, @Nullable RuleField field) {
         return switch (cell) {
-            case TextCell(String text, String format, CellColors _) -> {
+            case TextCell(String text, String format, CellColors _, boolean isQuoted) -> {
                 if (field != null && field != RuleField.NOTE && !text.isBlank() && NumberFormats.hidesText(format)) {
                     throw ShuntException.invalidArgument(
                             "holds %s, which the number format %s hides; clear the cell, or format it as text"
                                     .formatted(RuleField.quote(text), RuleField.quote(format)));
                 }
-                yield text;
+                yield isQuoted && text.equals("0") && field != null && DoubtfulZero.BOUNDS.contains(field)
+                        ? "'0"
+                        : text;
             }
             case NumberCell number -> field == null ? Double.toString(number.value()) : formatNumber(number, field);
             case InvalidCell _ when table.getColumnCount() == 0 -> "";

@@ -18,7 +18,8 @@ record Worksheet(
     /** A typed value, or the stored result of a formula. */
     sealed interface Cell {}
 
-    record TextCell(String text, String format, CellColors colors) implements Cell {}
+    /** A spreadsheet stores a typed leading {@code '} as {@code isQuoted}, and not in the text. */
+    record TextCell(String text, String format, CellColors colors, boolean isQuoted) implements Cell {}
 
     /** Dates and percentages are numbers too; only {@code format} tells them apart. */
     record NumberCell(double value, ExcelNumberFormat format, CellColors colors, boolean sheetHidesZeros)

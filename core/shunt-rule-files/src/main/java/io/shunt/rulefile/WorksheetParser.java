@@ -60,6 +60,7 @@ final class WorksheetParser {
     private final Set<String> hiddenSheetNames = new HashSet<>();
     private final Map<Integer, ExcelNumberFormat> formatByStyleIndex = new HashMap<>();
     private final Map<Integer, CellColors> colorsByStyleIndex = new HashMap<>();
+    private final Map<Integer, Boolean> quotedByStyleIndex = new HashMap<>();
     private boolean hasOutdatedResults;
 
     /** The ranges of the array and data table formulas that reach the current row. Only their first cell stores the formula. */
@@ -235,19 +236,26 @@ final class WorksheetParser {
         return value.isEmpty() ? null : createCell(type, value, styleIndex);
     }
 
+    private boolean hasQuotePrefix(int styleIndex) {
+        CellStyle style = styles == null ? null : styles.getStyleAt(styleIndex);
+        return style != null && style.getQuotePrefixed();
+    }
+
     private Cell createCell(String type, String value, int styleIndex) {
         ExcelNumberFormat format = formatByStyleIndex.computeIfAbsent(styleIndex, this::readNumberFormat);
         CellColors colors = colorsByStyleIndex.computeIfAbsent(styleIndex, this::readColors);
+        boolean isQuoted = quotedByStyleIndex.computeIfAbsent(styleIndex, this::hasQuotePrefix);
         return switch (type) {
             case "s" ->
                 new TextCell(
                         sharedStrings.getItemAt(Integer.parseInt(value.strip())).getString(),
                         format.getFormat(),
-                        colors);
+                        colors,
+                        isQuoted);
             // This decodes escapes such as _x000D_.
             case "str", "inlineStr" ->
-                new TextCell(new XSSFRichTextString(value).getString(), format.getFormat(), colors);
-            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE", format.getFormat(), colors);
+                new TextCell(new XSSFRichTextString(value).getString(), format.getFormat(), colors, isQuoted);
+            case "b" -> new TextCell(value.equals("0") ? "FALSE" : "TRUE", format.getFormat(), colors, isQuoted);
             case "n" -> new NumberCell(Double.parseDouble(value), format, colors, hidesZeros);
             case "d" -> new InvalidCell(RuleWorkbook.describeDate(value));
             default -> new InvalidCell("has the error " + RuleField.quote(value));

@@ -366,6 +366,21 @@ class RuleFileTest {
         assertRejected(csv, "placeholder");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,action,keyword,max_value_cents,base_digest=0123456789abcdef\nivory,block,ivory,0,\n",
+                "[{\"id\": \"ivory\", \"action\": \"block\", \"keyword\": \"ivory\", \"max_weight_g\": 0}]"
+            })
+    void rejectsAZeroBoundInAnExportOrJsonUnlessItsRuleHasIt(String text) {
+        RuleFile file = RuleFile.parse(text.getBytes(UTF_8), SCORERS);
+        List<Rule> unbounded = List.of(new Rule("ivory", Action.BLOCK, "", IVORY.conditions()));
+
+        assertThatThrownBy(() -> file.checkZeros(List::of)).hasMessageContaining("placeholder");
+        assertThatThrownBy(() -> file.checkZeros(() -> unbounded)).hasMessageContaining("placeholder");
+        assertThatCode(() -> file.checkZeros(file::rules)).doesNotThrowAnyException();
+    }
+
     @Test
     void readsColumnsOfRemarksAsTheNote() {
         String csv =

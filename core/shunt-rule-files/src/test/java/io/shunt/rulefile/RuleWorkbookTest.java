@@ -271,6 +271,18 @@ class RuleWorkbookTest {
     }
 
     @Test
+    void readsAZeroBoundOnlyIfItWasTypedWithAQuote() throws IOException {
+        byte[] text = createWorkbook("max_value_cents", sheet -> {
+            sheet.value(1, 3, "0");
+            sheet.style(1, 3).format("0.000").set();
+        });
+        byte[] quoted = replaceXml(text, "<xf (numFmtId=\"[1-9])", "<xf quotePrefix=\"1\" $1");
+
+        assertThatThrownBy(() -> readValues(text, "max_value_cents")).hasMessageContaining("placeholder");
+        assertThat(readValues(quoted, "max_value_cents")).containsExactly("0", "");
+    }
+
+    @Test
     void rejectsZeroThatTheSheetHidesUnlessItIsANote() throws IOException {
         Consumer<Worksheet> editor = sheet -> sheet.value(1, 3, 0);
         byte[] condition = replaceXml(createWorkbook("party", editor), "<sheetView ", "<sheetView showZeros=\"0\" ");

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,10 +54,12 @@ final class ImportCommand implements Callable<Integer> {
         try (Catalog catalog = new Catalog(connection)) {
             RuleFile file = RuleFile.read(path, catalog.getScorerNames());
             // The first version can be another cluster's export, whose items that cluster has accepted.
-            file.checkArrayElements(() -> {
+            Supplier<List<Rule>> storedRules = () -> {
                 RuleSet active = catalog.getActiveOrEmptyRules();
                 return active.version() == 0 && file.digest() != null ? file.rules() : active.rules();
-            });
+            };
+            file.checkArrayElements(storedRules);
+            file.checkZeros(storedRules);
             var kind =
                     new RuleChange.Replacement(requireNonNullElse(source, ""), requireNonNullElse(file.digest(), ""));
             CatalogRequest.Builder request =
