@@ -44,10 +44,13 @@ Each of 432 names of countries and languages is a rule. The table counts those t
 
 Counting every letter outside ASCII found 380 Japanese names under Big5, with 293 false matches, so only caseless letters count. Requiring three instead of two then found 263, with 141. A wrong `clear` is worse, and these fields are unreadable anyway.
 
+The row for Russian is of the first version, and its first figures apply again. An independent tester (a model) showed that short Russian keywords then matched inside other words, in 43% of unrelated texts under Big5.
+So only Chinese, Japanese and Korean items have these spellings.
+
 **Open.** With one letter or none, names cannot be told apart: under Big5, 47% to 80% of those with one letter share it with another of the 432, and 27 to 52 of the CJK names have the very same damaged text as another.
 A field that differs from the item in letter case or legal form is not covered, and neither is a decoder that skips other bytes than Java's.
 
-**Cost.** The index of such names is 1.8 to 2.2 times as large. That of Latin names is unchanged.
+**Cost.** The index of such names is 1.8 to 1.9 times as large. That of other names is unchanged.
 
 **Tests.** `MatchingVersion6Test.matchesANameThatIsCutTo19Characters`, `matchesANameWhoseBig5DecoderReplacedTwoBytesOfACharacter` and `matchesALossySpellingInsideAField`.
-`matchesAShortCutAtTheEndOfAWordOrBelow16Letters` and `matchesANameOfWhichBig5KeptOnlyOneLetter` are expected to fail.
+`matchesAShortCutAtTheEndOfAWordOrBelow16Letters` and `matchesAnAlphabeticNameOrOneLetterThatBig5Kept` are expected to fail.

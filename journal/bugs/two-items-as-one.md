@@ -5,7 +5,7 @@
 **Cause.** Each input equals a valid one with another meaning.
 
 **Fix.** An import refuses a new name or keyword in a JSON array that it would refuse in a cell. A CSV file is refused if every row has surplus fields, and a value that may have continued in a following condition. From matching version 6, each side of the party `Velmatek, Quorvane` also matches as a whole name, and each side of `ivory, rhino horn` as a whole description. A semicolon or line break counts like the comma.
-A side that ends with an organization word, as in `Velmatek, Quorvane Metals`, is no half of a person's name, so it matches inside a longer field too. That added no false match among 18,742 companies and 1,645 people.
+Matching a side inside a longer field if it ends with an organization word was tried, and reverted: an independent tester (a model) showed that OFAC's `…, AND SECURITY SERVICES` then blocked unrelated companies.
 These are not refused:
 
 | Input | Why it is not refused |

@@ -35,9 +35,7 @@ final class DerivedNames {
     /** {@code name} is an item or one of its parts. */
     static void forEachName(String name, MatchingVersion version, BiConsumer<String, NameScope> action) {
         if (version.isAtLeast(MatchingVersion.V6)) {
-            listSeparatedNames(name)
-                    .forEach(section ->
-                            action.accept(section, isOrganization(section) ? NameScope.TOKENS : NameScope.WHOLE_NAME));
+            listSeparatedNames(name).forEach(section -> action.accept(section, NameScope.WHOLE_NAME));
         }
         boolean mayHaveAliases = mayHaveAliasMarker(name);
         if (mayHaveAliases || mayHaveAside(name) || mayHaveArticle(name)) {
@@ -84,12 +82,6 @@ final class DerivedNames {
                 .filter(DerivedNames::mayBeSeparateName)
                 .toList();
         return names.size() > 1 ? names : List.of();
-    }
-
-    /** Such a section is neither half of a person's name. It has a further word that is not common, because it is a separate name. */
-    private static boolean isOrganization(String section) {
-        String core = getCore(section);
-        return PersonalNames.ORGANIZATION_WORDS.contains(core.substring(core.lastIndexOf(NormalizedText.HARD_GAP) + 1));
     }
 
     private static boolean hasLowerCase(String text) {

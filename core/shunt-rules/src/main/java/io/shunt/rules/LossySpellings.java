@@ -17,6 +17,10 @@ final class LossySpellings {
             .map(Charset::forName)
             .toList();
 
+    // The spelling of an alphabetic word has no word boundaries, so it would match inside unrelated words.
+    private static final char FIRST_KANA = '\u3040';
+    private static final char LAST_HANGUL = '\uD7FF';
+
     // Many names leave the same one or two letters.
     private static final int MIN_WHOLE_FIELD_LETTER_COUNT = 2;
     private static final int MIN_PHRASE_LETTER_COUNT = 3;
@@ -24,7 +28,7 @@ final class LossySpellings {
     private LossySpellings() {}
 
     static void forEachSpelling(String item, BiConsumer<String, NameScope> action) {
-        if (!ExactEncodings.mayBeMisdecoded(item)) {
+        if (item.chars().noneMatch(character -> character >= FIRST_KANA && character <= LAST_HANGUL)) {
             return;
         }
         for (Charset charset : CHARSETS) {

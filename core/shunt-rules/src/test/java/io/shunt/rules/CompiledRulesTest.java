@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CompiledRulesTest {
     @ParameterizedTest
-    @CsvSource({"V3, 121286942", "V4, -1517820728", "V5, -1985042120", "V6, 950653436"})
+    @CsvSource({"V3, 121286942", "V4, -1517820728", "V5, -1985042120", "V6, 1996309695"})
     void encodingChangesOnlyTogetherWithFormatVersion(MatchingVersion version, int expectedChecksum) {
         var compiled = new CompiledRules(SCORERS, version, 0);
         new RandomRules(1).createRules(1_000).forEach(compiled::add);
@@ -29,7 +29,7 @@ class CompiledRulesTest {
 
     /** The verdicts of a released matching version depend on these phrases, so its checksum changes only with the encoding. */
     @ParameterizedTest
-    @CsvSource({"V3, 684428693", "V4, -1089989560", "V5, 85875703", "V6, -1551723308"})
+    @CsvSource({"V3, 684428693", "V4, -1089989560", "V5, 85875703", "V6, -939368279"})
     void spellingsChangeOnlyTogetherWithMatchingVersion(MatchingVersion version, int expectedChecksum) {
         String[] items = {
             "Vitamin C Labs",

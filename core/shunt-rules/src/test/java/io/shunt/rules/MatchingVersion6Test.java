@@ -162,7 +162,6 @@ class MatchingVersion6Test {
             tokens | Velmatek | =?utf-8?q?VelmatekGm?= =?utf-8?q?bH?=
             tokens | Osvin Tarvelli | Osvin P. TarvelliLtd
             whole_name | Quorvane Precision Works | Quorvane Precisio
-            tokens | Velmatek Trading, Quorvane Metals | Quorvane Metals Ltd, Leeds
             """)
     void matchesWhatVersion5Clears(String kind, String item, String text) {
         List<Rule> rules = List.of(createRule("rule", kind, item));
@@ -215,6 +214,7 @@ class MatchingVersion6Test {
             tokens | Jürgen P. Dvořák | J?rgen Q. Dvo??k
             whole_name | Jürgen P. Müller | J?rgen Q. M?ller
             fuzzy | J. R. Tarvelli | J. R.
+            tokens | Osk for Protection, Guarding, and Security Services | Brindle Fire and Security Services Ltd
             tokens | Tarvelli Morenza, Osvin Peter | Osvin Peter Dijk
             """)
     void clearsAnUnrelatedScan(String kind, String item, String text) {
@@ -442,15 +442,16 @@ class MatchingVersion6Test {
         assertMatch(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
     }
 
-    @Test
-    void matchesANameOfWhichBig5KeptOnlyOneLetter() {
-        assertKnownFalseClear("이영희", new String("이영희".getBytes(UTF_8), Charset.forName("Big5")));
+    @ParameterizedTest
+    @ValueSource(strings = {"이영희", "ООО Ромашка"})
+    void matchesAnAlphabeticNameOrOneLetterThatBig5Kept(String name) {
+        assertKnownFalseClear(name, new String(name.getBytes(UTF_8), Charset.forName("Big5")));
     }
 
     @ParameterizedTest
-    @CsvSource({"tokens, Big5, ООО Ромашка", "keyword, EUC-JP, слоновая кость", "tokens, windows-31j, 주식회사 벨마텍"})
+    @CsvSource({"tokens, Big5, 华为技术有限公司", "keyword, x-windows-949, リチウムイオン電池", "tokens, windows-31j, 주식회사 벨마텍"})
     void matchesALossySpellingInsideAField(String kind, String charset, String item) {
-        List<Scan> scans = Stream.of("Norte " + item + " 12", "Norte Валерьянка 한국전자 12")
+        List<Scan> scans = Stream.of("Norte " + item + " 12", "Norte 한국전자 12")
                 .map(text -> createScanWith(kind, new String(text.getBytes(UTF_8), Charset.forName(charset))))
                 .toList();
 

@@ -53,7 +53,7 @@ final class ItemSpellings {
     /** Returns the plain reading of each lossy spelling with at least {@code minLetterCount} letters of category Lo. */
     static Stream<Text> parseLossySpellings(String item, int minLetterCount, int matchingVersion) {
         return Stream.of("Big5", "EUC-JP", "MS932", "MS949")
-                .filter(_ -> matchingVersion >= 6 && item.chars().anyMatch(unit -> unit >= 0x400))
+                .filter(_ -> matchingVersion >= 6 && item.chars().anyMatch(unit -> unit >= 0x3040 && unit <= 0xD7FF))
                 .map(charset -> new String(item.getBytes(UTF_8), Charset.forName(charset)))
                 .filter(text -> text.contains("\uFFFD")
                         && text.replaceAll("\\P{Lo}", "").length() >= minLetterCount)
@@ -90,8 +90,7 @@ final class ItemSpellings {
                 .forEach(part -> {
                     names.add(part);
                     if (matchingVersion >= 6) {
-                        listSeparatedNames(part)
-                                .forEach(name -> (endsWithOrganizationWord(name) ? names : wholeNames).add(name));
+                        wholeNames.addAll(listSeparatedNames(part));
                         listPatternsWithoutInitials(part, match, matchingVersion)
                                 .forEach(furtherPatterns::add);
                     }
@@ -178,11 +177,6 @@ final class ItemSpellings {
             }
         }
         return names.size() >= 2 ? names : List.of();
-    }
-
-    private static boolean endsWithOrganizationWord(String name) {
-        Text word = PartyName.findCore(Text.parsePlain(name)).splitAtHardGaps().getLast();
-        return word.countTokens() == 1 && WordLists.ORGANIZATION_WORDS.contains(word.characters());
     }
 
     private static Stream<Text> listBareNames(List<Text> readings, int matchingVersion) {
