@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.RuleStatistics;
+import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
 import io.shunt.query.execution.result.Decisions.QueryType;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -82,17 +84,20 @@ class RecordTimeTest {
     }
 
     @Test
-    void gapOfACoordinatorWhoseClockIsAheadCoversItsLostRecord() {
+    void gapOfACoordinatorWhoseClockIsAheadStartsBeforeItsUnconfirmedRecords() {
         cluster.clockOffsetMillis = 120_000;
-        cluster.startCoordinator().runFor(Duration.ofSeconds(3));
-        Instant time = recordBan();
-        cluster.spoolFiles.losePower();
-        cluster.startCoordinator().runFor(Duration.ofSeconds(2));
+        cluster.startCoordinator();
+        cluster.network.drop((_, _, envelope) -> envelope.getStorage().hasWriteRequest());
+        Instant time = cluster.getTime();
+        // A lookup reports over 1 MiB of unconfirmed matches as a gap.
+        for (int index = 0; index < 30; index++) {
+            List<Scan> scans = Collections.nCopies(100, cluster.createScan(0, "P".repeat(400) + index));
+            assertThat(cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, scans, BANNED)))
+                    .isTrue();
+        }
 
-        RuleStatistics statistics = cluster.getStatistics(time, time.plusSeconds(1));
-
-        assertThat(statistics.ruleCounts()).isEmpty();
-        assertThat(statistics.gaps()).isNotEmpty();
+        assertThat(cluster.getStatistics(time, time.plusSeconds(1)).gaps())
+                .anyMatch(gap -> gap.reason().contains("spool"));
     }
 
     /** Returns the true time of the record. */
