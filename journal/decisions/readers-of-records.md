@@ -65,10 +65,46 @@ No page had a gap, and at most 13 requests of a run were refused, all at its sta
 
 1. A read visited the extents of 4,096 rows in all groups, on the event loop, for a page that ends after 4 MiB: 55% of an intake node's samples. It now stops at the segments that the page can reach. Its gain in the rate was not isolated.
 2. The feed took the CPU time of screens. Its reads now have a thread of their own on a replica, and that and the encoding of HTTP pages run at nice 10. That does not help against a CPU quota.
-3. **48 partitions do not catch up here.** Each partition reads every block again, and for ten minutes a block has the rows of all the node's groups, before it becomes a table. So five read threads scan 48 times the data of 100 groups.
+3. **48 partitions did not catch up,** until [the next change](#48-partitions). Each partition read every block again, and for ten minutes a block has the rows of all the node's groups, before it becomes a table. So five read threads scan 48 times the data of 100 groups.
    A fleet has 100 such threads for the same data, and would catch up by calculation. A cache of each extent's rows could share the work while partitions stay aligned. It was not built, because it would churn an intake node's small heap.
 
 **Wrong guesses.** That the consumers had caught up when their rate fell to that of the writes: they went on reading after the load had stopped. And that the search of extents was the limit.
 
-**Not done.** No simulation, because the simulator charges no time for the bytes of a read, which are the limit. A cursor for 4,096 members was not sent to a real cluster: `FeedCursorsTest` bounds its length by 190,000,
-and `DecisionRoutesTest` sends a long one over a real socket. The first seconds of the first read still cost screens on saturated cores, although the warm-up reads the feed.
+**Not done.** No simulation, because the simulator charges no time for the bytes of a read, which are the limit. The first seconds of the first read still cost screens on saturated cores, although the warm-up reads the feed.
+
+## 48 partitions
+
+| Option | Verdict, by calculation |
+| --- | --- |
+| Cache decoded rows | 32 MiB hold 8 s of 100 groups, and partitions are minutes apart |
+| Index a whole segment at its first read | A miss reads 4 MiB for one group's few rows, so a cache that is too small is far worse than none |
+| Remember each row's position, and read only that | It needs a checksum for each row |
+| **Remember the groups and partitions of each block** | Chosen. `PartitionIndex` takes 112 bytes for a block and 4 for a query. A miss reads what was read before, and a hit can only skip a block |
+
+A segment also lists its decision extents by group, so a read no longer visits those of the other groups on the event loop. The two gains were not measured apart.
+
+**Measured** on real processes as above, with two workers: 100 groups on five intake nodes, one more without a write quorum, 1,000 screens a second of 40 scans with deadlines of 150 ms, and 48 consumers over HTTP.
+The processes could use all 32 cores of a machine that others kept busy. Each row is one run. A consumer counts as caught up when 20 samples of a page are under 10 s old.
+
+| Backlog | Load average | Records read | Result | Screens missed meanwhile | CPU time of the read threads; intake nodes; coordinators |
+| --- | --- | --- | --- | --- | --- |
+| 24 million, or ten minutes, in segments | About 100 | 29 million in 240 s | 28 of 48 had caught up when the run ended | 2.8%, and 10% in the 10 s before the consumers started | 211 s; 690 s; 503 s |
+| The same, in a new cluster | 63 to 80 | 35.4 million | **All caught up in 281 s**, and half in 200 s | 5.3%, nearly all in bursts after the first 90 s | 233 s; 807 s; 591 s |
+| 39 million, the older part in tables | About 50 | 33 million in 90 s, or 370,000 a second | 12 had caught up when the run ended | 348 of 90,000, and none in the 50 s before | 169 s; 404 s; 344 s |
+
+The load alone took 1.2 to 2.1 cores on the intake nodes, and 1.1 to 1.6 on the coordinators, which the CPU times include. The read threads took 5 to 7 µs for a record. No page had a gap, and 4 to 47 requests of a run failed; those that were sampled were 429s.
+In the second run the consumers read 36.6 million records by its end, when 36.1 to 36.8 million had been written. Their ids were not compared.
+
+**What it does not show.** The earlier build was not run again on these cores, so its 25,000 to 65,000 records a second are from five. Screens did not keep the standard miss rate, and these runs cannot tell
+the consumers' share of that from the machine's other load. With one scan in each screen, a block has more partitions, and fewer are skipped; that was not measured. Rows from before the finalization of 0.6.0 are never skipped.
+
+## A cursor at the limit of members
+
+4,096 members have at most that many groups. A real cluster had 4,096 groups of one replica on two intake nodes, whose other stations had no node. A consumer sent its cursor over HTTP to two coordinators and a gateway in turn, on four busy cores.
+
+| Round, with one new record in each group | Pages | Time | Longest cursor | Missing or repeated records, gaps and errors |
+| --- | --- | --- | --- | --- |
+| From the start | 15 | 63 s | 2,423 characters | 0 |
+| From that cursor | 1 | 2.7 s | 218 characters | 0 |
+
+The positions were close together, and so compressed well. `FeedCursorsTest` bounds the worst case by 190,000 characters, and `DecisionRoutesTest` sends a long cursor over a real socket.
