@@ -121,6 +121,38 @@ class RetentionReportsTest {
         assertThat(next.getIsRetentionUnconfirmed()).isNotEqualTo(allowsDataLoss);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unpinnedPurgeBecomesTheBoundOnlyIfItPrecededTheIncrease(boolean hasPrecededIncrease) {
+        increaseRetention(PRESENT_MILLIS);
+        IntStream.range(0, 60).forEach(_ -> {
+            elapsedMillis += 1_000;
+            runRound(createReport(0, 0));
+        });
+        long unpinnedMillis = hasPrecededIncrease ? PRESENT_MILLIS - 21_000 : PRESENT_MILLIS + 30_000;
+        RetentionReport report = createReport(0, 0).toBuilder()
+                .setUnpinnedBeforeMillis(unpinnedMillis)
+                .build();
+
+        runRound(createReport(0, 0), report, report);
+
+        assertThat(state.getRetentionIncrease().hasPending()).isFalse();
+        assertThat(state.getRetentionIncrease().getExpiredBeforeMillis())
+                .isEqualTo(hasPrecededIncrease ? unpinnedMillis : 0);
+    }
+
+    @Test
+    void diskThatMissedALostIncreaseDoesNotRaiseTheEstimateForASilentNode() {
+        ClusterState.Builder recovered = state.toBuilder();
+        RetentionIncreases.markUnconfirmed(recovered);
+        state = recovered.build();
+
+        IntStream.range(0, 10).forEach(_ -> runRound(createReport(0, 20_000), createReport(0, 3_600_000)));
+
+        assertThat(state.getRetentionIncrease().hasPending()).isFalse();
+        assertThat(computeExpiredBeforeMillis()).isEqualTo(PRESENT_MILLIS - 3_600_000);
+    }
+
     private void increaseRetention(long leaderMillis) {
         state = SettingChanges.recordRetentionIncrease(
                 state,

@@ -45,15 +45,16 @@ public final class RetentionIncreases {
     public static RetentionIncrease completeIncrease(
             ClusterState state, List<RetentionReport> reports, boolean hasSilentNodes, long pendingMillis) {
         RetentionIncrease increase = state.getRetentionIncrease();
-        long expiredBeforeMillis = hasSilentNodes
-                ? reports.stream()
-                        .mapToLong(report -> estimateSilentPurge(state, report, pendingMillis))
-                        .sorted()
-                        .toArray()[reports.size() / 2]
-                : 0;
+        long estimatedMillis = estimateExpiryAtIncrease(state, reports, pendingMillis);
+        long expiredBeforeMillis = hasSilentNodes ? estimatedMillis : 0;
         long shortestRetentionMillis = increase.getShortestRetentionMillis();
         for (RetentionReport report : reports) {
             expiredBeforeMillis = Math.max(expiredBeforeMillis, report.getPurgedBeforeMillis());
+            // A purge without a pin may have followed the increase.
+            long unpinnedMillis = report.getUnpinnedBeforeMillis();
+            if (unpinnedMillis <= estimatedMillis || (!hasSilentNodes && !hasIntactCopy(reports, unpinnedMillis))) {
+                expiredBeforeMillis = Math.max(expiredBeforeMillis, unpinnedMillis);
+            }
             shortestRetentionMillis = selectShorter(shortestRetentionMillis, report.getShortestRetentionMillis());
         }
         return RetentionIncrease.newBuilder()
@@ -62,16 +63,29 @@ public final class RetentionIncreases {
                 .build();
     }
 
+    /** Returns whether a disk that has purged only with a pin has a scan before {@code beforeMillis}. */
+    private static boolean hasIntactCopy(List<RetentionReport> reports, long beforeMillis) {
+        return reports.stream()
+                .anyMatch(report ->
+                        report.getUnpinnedBeforeMillis() == 0 && report.getFirstRowSecond() < beforeMillis / 1_000);
+    }
+
     /** A purge needs a pin, so none by the previous retention follows the increase. After a recovery, that retention may be a guess. */
-    private static long estimateSilentPurge(ClusterState state, RetentionReport report, long pendingMillis) {
+    private static long estimateExpiryAtIncrease(
+            ClusterState state, List<RetentionReport> reports, long pendingMillis) {
         RetentionIncrease increase = state.getRetentionIncrease();
+        // A disk that has missed an increase records the retention before it.
+        long recordedMillis = reports.stream()
+                .mapToLong(RetentionReport::getRecordedRetentionMillis)
+                .max()
+                .orElseThrow();
         long excessMillis = state.getIsRetentionUnconfirmed()
-                ? Math.max(
-                        0,
-                        report.getRecordedRetentionMillis()
-                                - increase.getPending().getPreviousRetentionMillis())
+                ? Math.max(0, recordedMillis - increase.getPending().getPreviousRetentionMillis())
                 : 0;
-        long reportedMillis = report.getExpiredBeforeMillis();
+        long reportedMillis = reports.stream()
+                .mapToLong(RetentionReport::getExpiredBeforeMillis)
+                .sorted()
+                .toArray()[reports.size() / 2];
         return Math.max(
                 reportedMillis - pendingMillis - excessMillis,
                 Math.min(reportedMillis, increase.getExpiredBeforeMillis()));

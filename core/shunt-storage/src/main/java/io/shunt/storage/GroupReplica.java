@@ -492,6 +492,7 @@ final class GroupReplica implements Merge.Owner, IncarnationTracker.Listener {
     public void onMergeEnded(Merge merge, boolean succeeded) {
         // A peer lowers a watermark in the future at its next start or write.
         boolean isUsable = succeeded
+                && !store.purgePolicy.isPurgeUndecided(merge.getPeerUnpinnedSecond())
                 && (store.acceptsLoss()
                         || !store.purgePolicy.isInFuture(
                                 merge.getPeerWatermark().getSecond()));

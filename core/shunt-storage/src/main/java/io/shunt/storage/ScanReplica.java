@@ -530,10 +530,12 @@ public final class ScanReplica implements Component, ScanSource, SliceSource {
         ClusterState state = topology.getState();
         RetentionReport.Builder report =
                 store.isOpen() && (state.getRetentionIncrease().hasPending() || state.getIsRetentionUnconfirmed())
-                        ? store.purgePolicy.describePurges(state.getIsRetentionUnconfirmed())
+                        ? store.purgePolicy.describePurges(
+                                state.getIsRetentionUnconfirmed(), store.state.getUnpinnedWatermarkSecond())
                         : null;
         if (report != null) {
             health.setRetention(report.setTopologyEpoch(state.getEpoch())
+                    .setFirstRowSecond(store.getFirstRowSecond())
                     .setRecordedRetentionMillis(store.state.getRetentionMillis())
                     .setShortestRetentionMillis(store.state.getShortestRetentionMillis()));
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shunt.api.RowKey;
 import io.shunt.protocol.ProtocolVersions;
+import io.shunt.protocol.RetentionIncreases;
 import io.shunt.protocol.codec.EncodedScan;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.ScanRange;
@@ -155,6 +156,121 @@ class RetentionBoundTest {
         for (int index = 0; index < 3; index++) {
             assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(keys);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current catalog", "catalog before the increase", "second increase", "pending increase"})
+    void unpinnedPurgeAfterAnIncreaseDoesNotBecomeTheBound(String scenario) {
+        changeMembers(2, 0, 1, 2);
+        ClusterState earlierState = cluster.topology.getState();
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        fillAndIsolate(0);
+        if (scenario.equals("pending increase")) {
+            cluster.commitTopology(earlierState.toBuilder()
+                    .setRetentionMillis(LONG_RETENTION.toMillis())
+                    .setRetentionIncrease(RetentionIncreases.startIncrease(earlierState)));
+        } else {
+            cluster.increaseRetention(LONG_RETENTION);
+        }
+        cluster.runFor(RETENTION.plusSeconds(30));
+        assertThat(cluster.get(0).getMetric("storage_rows")).isZero();
+
+        switch (scenario) {
+            case "current catalog" -> forceRecovery(cluster.topology.getState());
+            case "catalog before the increase" -> {
+                forceRecovery(earlierState);
+                adoptRecordedRetention();
+            }
+            case "second increase" -> {
+                cluster.commitTopology(cluster.topology.getState().toBuilder().setIsRetentionUnconfirmed(true));
+                reconnectCatalog();
+                cluster.increaseRetention(LONG_RETENTION.multipliedBy(2));
+            }
+            default -> {}
+        }
+        reconnectCatalog();
+        cluster.restart(1, cluster.get(1).disk);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.restart(2, cluster.get(2).disk);
+        cluster.runFor(Duration.ofSeconds(5));
+        // The catalog counts the rounds since the commit of the increase.
+        cluster.completeIncrease(scenario.equals("pending increase") ? (int) RETENTION.toSeconds() + 30 : 0);
+        cluster.get(0).disk.setCapacity(Long.MAX_VALUE);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(cluster.get(index).isReady()).isTrue();
+            assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(keys);
+        }
+    }
+
+    @Test
+    void nodeThatMissedAnIncreaseDoesNotPurgeByARecoveredRetention() {
+        ClusterState earlierState = cluster.topology.getState();
+        List<RowKey> keys = cluster.store(cluster.createScans(5));
+        cluster.nodeIdsWithoutCatalog.add(TestCluster.getId(0));
+        cluster.increaseRetention(LONG_RETENTION);
+        cluster.runFor(RETENTION.plusSeconds(30));
+
+        forceRecovery(earlierState);
+        reconnectCatalog();
+        cluster.runFor(Duration.ofSeconds(3));
+        adoptRecordedRetention();
+        cluster.completeIncrease(0);
+        restartInTurn(1, 2, 3);
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(cluster.readUnexpiredRows(index).keys).hasSameElementsAs(keys);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeOfEveryFullDiskBecomesTheBound(boolean isRecovered) {
+        cluster.store(cluster.createScans(5));
+        IntStream.range(0, 4).forEach(this::fillAndIsolate);
+        cluster.runFor(RETENTION.plusSeconds(30));
+        assertThat(cluster.getIntakes()).allMatch(intake -> intake.getMetric("storage_rows") == 0);
+
+        if (isRecovered) {
+            forceRecovery(cluster.topology.getState().toBuilder()
+                    .setRetentionMillis(LONG_RETENTION.toMillis())
+                    .build());
+            cluster.completeIncrease(0);
+        } else {
+            cluster.increaseRetention(LONG_RETENTION);
+        }
+        cluster.getIntakes().forEach(intake -> intake.disk.setCapacity(Long.MAX_VALUE));
+        reconnectCatalog();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(cluster.get(index).isReady()).isTrue();
+            assertThat(cluster.readUnexpiredRows(index).status).isEqualTo(COMPLETE);
+        }
+    }
+
+    private void fillAndIsolate(int index) {
+        cluster.runFor(Duration.ofSeconds(1));
+        MemoryDisk disk = cluster.get(index).disk;
+        disk.setCapacity(disk.getUsedBytes());
+        cluster.nodeIdsWithoutCatalog.add(TestCluster.getId(index));
+    }
+
+    private void forceRecovery(ClusterState recoveredState) {
+        ClusterState.Builder state = recoveredState.toBuilder()
+                .setClusterVersion(ProtocolVersions.V0_6)
+                .setEpoch(cluster.topology.getEpoch() + 1);
+        RetentionIncreases.markUnconfirmed(state);
+        cluster.commitTopology(state);
+    }
+
+    /** The catalog's step after a node has reported {@link #LONG_RETENTION}. */
+    private void adoptRecordedRetention() {
+        ClusterState state = cluster.topology.getState();
+        cluster.commitTopology(state.toBuilder()
+                .setRetentionMillis(LONG_RETENTION.toMillis())
+                .setRetentionIncrease(RetentionIncreases.startIncrease(state)));
     }
 
     @Test

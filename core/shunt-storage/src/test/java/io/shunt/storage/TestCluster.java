@@ -346,6 +346,14 @@ final class TestCluster {
         completeIncreaseWhenReported(topology.getState().getRetentionIncrease(), 0);
     }
 
+    /** Ends an increase, if one has been pending for {@code roundCount} seconds, as {@link #increaseRetention} does. */
+    void completeIncrease(int roundCount) {
+        RetentionIncrease increase = topology.getState().getRetentionIncrease();
+        if (increase.hasPending()) {
+            completeIncreaseWhenReported(increase, roundCount);
+        }
+    }
+
     private void completeIncreaseWhenReported(RetentionIncrease increase, int roundCount) {
         if (!increase.equals(topology.getState().getRetentionIncrease())) {
             return;

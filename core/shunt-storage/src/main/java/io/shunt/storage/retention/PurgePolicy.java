@@ -55,6 +55,14 @@ public final class PurgePolicy {
                 && epochSecond <= toSecond(clocks.getPresentMillis() - shortestMillis);
     }
 
+    /** Returns whether only the end of a pending increase can tell if a peer's purge up to {@code unpinnedSecond} was premature. */
+    public boolean isPurgeUndecided(long unpinnedSecond) {
+        return window.isIncreasePending()
+                && !isPremature(unpinnedSecond)
+                && unpinnedSecond
+                        > Math.max(getSettledSecond(), getWatermark.get().getSecond());
+    }
+
     /** Returns {@code other} without the purges of a peer that has missed an increase. */
     public Watermark limitToExpiredRows(Watermark other) {
         return hasMissedIncrease(other.getSecond()) ? other.selectBefore(getRetainedSecond()) : other;
@@ -94,8 +102,9 @@ public final class PurgePolicy {
      * unexpired. The clocks may be behind, and the bound would then omit those rows.
      *
      * @param isRetentionUnconfirmed whether the catalog may have forgotten the retention by which this store has purged
+     * @param unpinnedSecond the watermark after this store's last purge without a pin
      */
-    public RetentionReport.@Nullable Builder describePurges(boolean isRetentionUnconfirmed) {
+    public RetentionReport.@Nullable Builder describePurges(boolean isRetentionUnconfirmed, long unpinnedSecond) {
         Watermark watermark = getWatermark.get();
         long maxSecond = isRetentionUnconfirmed ? toSecond(clocks.getPresentMillis()) : getRetainedSecond();
         if (watermark.getSecond() > maxSecond || isPurgedEarly(watermark, maxSecond, Long.MAX_VALUE)) {
@@ -104,9 +113,15 @@ public final class PurgePolicy {
         long purgedSecond = Math.max(
                 watermark.getSecond(),
                 watermark.getPurgedSeconds().selectRange(0, maxSecond).getToSecond());
-        return RetentionReport.newBuilder()
-                .setPurgedBeforeMillis(1_000 * purgedSecond)
-                .setExpiredBeforeMillis(1_000 * getRetainedSecond());
+        RetentionReport.Builder report =
+                RetentionReport.newBuilder().setExpiredBeforeMillis(1_000 * getRetainedSecond());
+        if (hasMissedIncrease(unpinnedSecond)) {
+            // The store counts as a lost disk, and will take its peers' watermark.
+            return report;
+        }
+        return unpinnedSecond == watermark.getSecond() && unpinnedSecond > getSettledSecond()
+                ? report.setUnpinnedBeforeMillis(1_000 * purgedSecond)
+                : report.setPurgedBeforeMillis(1_000 * purgedSecond);
     }
 
     /** Returns why the store's rows in {@code range} may be incomplete, or null if no purge affects the read. */
@@ -160,6 +175,10 @@ public final class PurgePolicy {
 
     private long getRetainedSecond() {
         return toSecond(window.getExpiredBeforeMillis(clocks.getPresentMillis()));
+    }
+
+    private long getSettledSecond() {
+        return toSecond(window.getSettledExpiryMillis(clocks.getPresentMillis()));
     }
 
     private long getReadableMillis() {

@@ -52,6 +52,21 @@ public final class RetentionWindow {
         return Topology.computeExpiredBeforeMillis(retentionMillis, increase, presentMillis);
     }
 
+    /** Returns the bound without the scans that count as expired only while an increase is pending. */
+    long getSettledExpiryMillis(long presentMillis) {
+        return Topology.computeExpiredBeforeMillis(
+                retentionMillis, increase.toBuilder().clearPending().build(), presentMillis);
+    }
+
+    boolean isIncreasePending() {
+        return increase.hasPending();
+    }
+
+    /** Returns whether the reports that follow a forced recovery can still raise the retention. */
+    public boolean isRetentionProvisional() {
+        return isRetentionUnconfirmed && increase.hasPending();
+    }
+
     /** Returns whether {@code slice} could skip rows that expired only because this node has missed an increase of the retention. */
     public boolean isOutdatedFor(ScanSlice slice) {
         return slice.getSkipsExpiredRows() && slice.getRetentionMillis() > retentionMillis;

@@ -143,6 +143,15 @@ public final class ScanStore implements SegmentWriter.Owner {
         return segments.values().stream().mapToLong(segment -> segment.length).sum();
     }
 
+    /** Returns a lower bound on the epoch second of every row, which is {@link Long#MAX_VALUE} for an empty, loaded store. */
+    public long getFirstRowSecond() {
+        long minSecond = segments.values().stream()
+                .mapToLong(segment -> segment.minEpochSecond)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return Math.max(state.getWatermarkSecond(), isLoaded() ? minSecond : 0);
+    }
+
     public void start() {
         loader.start();
         loop.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);

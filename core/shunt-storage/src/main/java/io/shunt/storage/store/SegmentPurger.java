@@ -45,7 +45,8 @@ final class SegmentPurger {
 
     /**
      * Purges the segments that had expired before a pin started, by the retention that the pin returns. A node that has missed
-     * an increase thus purges nothing, unless its disk is full and it cannot reach the catalog.
+     * an increase thus purges nothing, unless its disk is full and it cannot reach the catalog. A pin that returns a
+     * provisional retention counts as none.
      */
     void expireSegments() {
         var now = new Blocks.Timestamp(store.getTimestamp().uptimeMillis(), loop.wallTimeMillis());
@@ -54,20 +55,27 @@ final class SegmentPurger {
                 pinStartTime = now;
                 pinner.pinTopology(() -> {
                     pinStartTime = null;
-                    if (store.isLoaded()) {
+                    if (store.isLoaded() && !store.window.isRetentionProvisional()) {
                         purgeSegments(now);
+                    } else if (store.isLoaded()) {
+                        purgeUnpinnedIfFull(now);
                     }
                 });
             }
-        } else if (now.uptimeMillis() - pinStartTime.uptimeMillis() >= FULL_DISK_PIN_TIMEOUT_MILLIS
-                && (store.freeSpace.pollIsFull() || store.writer.getFailure() != null)) {
+        } else if (now.uptimeMillis() - pinStartTime.uptimeMillis() >= FULL_DISK_PIN_TIMEOUT_MILLIS) {
+            purgeUnpinnedIfFull(now);
+        }
+        store.index.removeBefore(store.state.getWatermarkSecond());
+    }
+
+    private void purgeUnpinnedIfFull(Blocks.Timestamp time) {
+        if (store.freeSpace.pollIsFull() || store.writer.getFailure() != null) {
             long watermarkSecond = store.state.getWatermarkSecond();
-            purgeSegments(now);
+            purgeSegments(time);
             if (store.state.getWatermarkSecond() > watermarkSecond) {
                 store.state.markWatermarkUnpinned();
             }
         }
-        store.index.removeBefore(store.state.getWatermarkSecond());
     }
 
     private List<Segment> listExpiredSegments(Blocks.Timestamp time) {
