@@ -13,3 +13,6 @@ On real processes, screens were refused in 0.02 to 0.07 s instead of after their
 **Test.** `ScorerFailureTest.refusesQueriesAndStoresTheirScansUntilAWorkerHasTheActiveScorers`.
 
 **Limit.** A worker that could score when it fell silent may return, so queries wait for it until their deadline.
+
+**A regression**, found by an independent tester (a model): the refusal also hit queries while restarted workers were loading the scorers from their own disks. Such a worker now answers as one whose process is starting, for which rows wait.
+It has no automated test. Queries are still refused if one worker cannot obtain the version while all others are loading it.

@@ -120,6 +120,12 @@ final class ScorerVersions implements Component, ScorerSource, ScorerAcquisition
         return loaded == null ? null : loaded.scorers();
     }
 
+    @Override
+    public boolean isLoading(long scorerDigest) {
+        ScorerAcquisition acquisition = acquisitionByDigest.get(resolveAlias(scorerDigest));
+        return activeDigest == null || (acquisition != null && acquisition.mayEndSoon());
+    }
+
     /** Benchmarks and the warm-up activate the configured scorers under further digests. */
     private long resolveAlias(long digest) {
         return isAlias.test(digest) ? configuredVersion.digest() : digest;

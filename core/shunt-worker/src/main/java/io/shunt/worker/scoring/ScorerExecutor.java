@@ -182,7 +182,9 @@ public final class ScorerExecutor {
 
     private void reportMissingScorers(ScoreStage stage, int rowCount, ScoreListener listener) {
         ScoreFailure failure = ScoreException.createFailure(
-                        ScoreFailure.Cause.OTHER_SCORERS,
+                        source.isLoading(stage.scorerDigest())
+                                ? ScoreFailure.Cause.UNAVAILABLE
+                                : ScoreFailure.Cause.OTHER_SCORERS,
                         "the worker lacks scorer_digest=" + HexFormat.of().toHexDigits(stage.scorerDigest()))
                 .toBuilder()
                 .setScorerIndex(stage.scorerIndexes().getFirst())
