@@ -16,3 +16,6 @@
 
 **Reductions before cluster version 7** have no such field, and a group of two with the default quorums can be the operator's choice. The audit trail of 0.5.0 has each change of a group's replicas, though.
 `finalize-upgrade` now marks each group of under four replicas that the trail shows with more (`GroupHistory`). Test: `FinalizeUpgradeTest.recordsAGroupThatWasReducedBeforeIt`.
+
+**Chosen quorums grew**, as an independent tester (a model) found: the guess for cluster version 6, that a moved group which lacks exactly one node was reduced, also applied from version 7, and turned 3, 2, 2 on four nodes into 4, 3, 2.
+It now applies only before the finalization. Test: `PlacementPlannerTest.keepsTheChosenQuorumsOfAMovedGroupThatLacksOneNode`.

@@ -3,6 +3,7 @@ package io.shunt.catalog.placement;
 import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.GroupChanges;
 import io.shunt.protocol.GroupRedundancy;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.protocol.Quorums;
 import io.shunt.protocol.Topology;
 import io.shunt.protocol.wire.ClusterState;
@@ -280,7 +281,8 @@ final class PlacementPlanner {
     private void growUndersizedGroup(ReplicaGroup group) {
         int replicaCount = group.getReplicasCount() + 1;
         boolean isReduced = GroupRedundancy.hasDefaultSize(next, group)
-                || (group.getEpoch() > 0
+                || (next.getClusterVersion() < ProtocolVersions.V0_6
+                        && group.getEpoch() > 0
                         && replicaCount == remainingNodeCount
                         && Quorums.fromGroup(group).equals(Quorums.getDefault(group.getReplicasCount())));
         if (isReduced

@@ -474,6 +474,22 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void keepsTheChosenQuorumsOfAMovedGroupThatLacksOneNode() {
+        var quorums = new Quorums(3, 2, 2);
+        createCluster(5, 5, 1);
+        state = state.toBuilder()
+                .clearGroups()
+                .addAllGroups(ReplicaPlacement.createGroups(state.getMembersList(), quorums))
+                .build();
+        startGroups();
+
+        decommissionNode(0);
+        runToCompletion();
+
+        assertThat(state.getGroupsList()).extracting(Quorums::fromGroup).containsOnly(quorums);
+    }
+
+    @Test
     void repairsAGroupWhoseTwoMembersFailDuringACopy() {
         createCluster(8, 4, 1);
         decommissionNode(0);
