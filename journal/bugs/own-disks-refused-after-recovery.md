@@ -11,3 +11,6 @@
 **Tests.** In `ClusterIdentityTest`: `nodeKeepsItsDiskWhenAForcedRecoveryIsRepeatedFromOneBackup`, `nodeThatMissedARestoreBeforeTheFinalizationJoinsAfterIt` and `nodeRefusesTheDiskOfACopyThatAForcedRecovery…`.
 
 **Cost.** One field of the lineage, and one of the witness record. A disk that has also moved still needs the deletion of its `witness` files.
+
+**A regression**, found by an independent tester (a model): at first every forced recovery enabled that rule. A restored cluster then admitted one disk of its backup's cluster, whose memory of higher incarnations made three intact peers declare a loss.
+Now only a restore that names a predecessor enables it, and the finalization of a catalog that was recovered before it. Test: `forcedRecoveryWithRecordsAdmitsNoDiskOfTheBackupsCluster`.

@@ -119,6 +119,17 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void forcedRecoveryWithRecordsAdmitsNoDiskOfTheBackupsCluster() {
+        TestCluster copy = restoreCopy(2);
+        copy.directory = cluster.directory;
+        copy.forceRecovery(NEW_GRANT);
+
+        moveDisk(cluster, copy);
+
+        assertRefusesDisk(copy);
+    }
+
+    @Test
     void nodeThatMissedARestoreBeforeTheFinalizationJoinsAfterIt() {
         TestCluster unfinalized = TestCluster.createUnfinalized(3, 1);
         unfinalized.upsert("ivory");

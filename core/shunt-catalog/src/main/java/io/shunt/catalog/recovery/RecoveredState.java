@@ -106,9 +106,6 @@ final class RecoveredState {
         }
         if (FeatureGate.V0_6.isOpen(topology.build())) {
             recordAncestry(topology, newest);
-            if (newToken != null) {
-                topology.getLineageBuilder().setHasUnsurveyedDisks(true);
-            }
         }
         // A guess of the groups would keep a restore from taking those of its backup.
         if (!topology.getLineage().getAwaitsRestore()) {
