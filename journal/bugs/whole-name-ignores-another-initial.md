@@ -9,7 +9,8 @@ docs/matching.md allows only legal forms, titles and a care-of part to differ. M
 That also covers `tokens`, cut names and damaged fields. `fuzzy` stays as it was, because it lets a middle name differ anyway.
 
 The first fix compared all letters of the field. An independent tester (a model) showed that the `B` of an address then cleared `Osvin P. Tarvelli y Morenza`. So each letter now has the end of its preceding word.
-Where that word differs, as in `Tarvelli, Q. Osvin`, the name still matches.
+Where that word differs, as in `Tarvelli, Q. Osvin`, the name still matches, and `clearsAnotherInitialThatFollowsAnotherWord` is expected to fail.
+With word ends alone, the same initial in another order cleared `Osvin P. Tarvelli S.A. de C.V.`, as that tester showed. So the letters themselves must differ too.
 
 Never comparing two shortened names was rejected: `Osvin P. Tarvelli` would clear `Osvin P.Q. Tarvelli` and `Tarvelli, Sheikh P. Osvin`.
 

@@ -61,6 +61,10 @@ record RemovedInitials(Set<String> entries) {
         return new RemovedInitials(entries);
     }
 
+    private List<String> listLetters() {
+        return entries.stream().map(entry -> entry.substring(WORD_END_LENGTH)).toList();
+    }
+
     String encodeSuffix() {
         var suffix = new StringBuilder();
         String.join("", entries).chars().forEach(character -> {
@@ -73,6 +77,11 @@ record RemovedInitials(Set<String> entries) {
 
     /** One spelling of a name may omit initials of another. If each has one that the other lacks after the same word, they are two names. */
     boolean contradicts(RemovedInitials other) {
+        // In another order of the name, the same initial follows another word.
+        if (listLetters().containsAll(other.listLetters())
+                || other.listLetters().containsAll(listLetters())) {
+            return false;
+        }
         return entries.stream()
                 .filter(entry -> !other.entries.contains(entry))
                 .anyMatch(entry -> other.entries.stream()

@@ -151,6 +151,7 @@ class MatchingVersion6Test {
             tokens | Osvin P. Tarvelli y Morenza | Osvin Tarvelli y Morenza, Block B Tower 2
             tokens | Osvin P. Q. Tarvelli | Osvin P. Tarvelli y Cia
             tokens | Osvin P. Tarvelli | TARVELLI, Sheikh Osvin c/o Joris Q. Dijk
+            tokens | TARVELLI, P. Osvin | Osvin P. Tarvelli S.A. de C.V.
             tokens | Ra'd O'Brien | O'Brien Ra'd
             fuzzy | Dr. Ra'd O'Brien | Ra'd Peter O'Brien
             fuzzy | Sa'id Tarvelli | Sa'id Ali Tarvelli
@@ -483,7 +484,7 @@ class MatchingVersion6Test {
                 text -> text.replace("G", "Ｇ").replace("L", "𝐋").replace("O", "Ｏ"));
         List<Rule> rules = new ArrayList<>();
         List<Scan> scans = new ArrayList<>();
-        while (rules.size() < 18) {
+        while (rules.size() < 30) {
             rules.add(createRule(
                     "rule-" + (100 + rules.size()), drawText(random, "whole_name|tokens|fuzzy", 1), drawName.get()));
             for (int count = 0; count < 3; count++) {
@@ -496,6 +497,16 @@ class MatchingVersion6Test {
             }
         }
         assertWidening(rules, scans);
+    }
+
+    /** See journal/bugs/whole-name-ignores-another-initial.md. */
+    @Test
+    void clearsAnotherInitialThatFollowsAnotherWord() {
+        List<Rule> rules = List.of(createRule("rule", "tokens", "Osvin P. Tarvelli"));
+        List<List<String>> matches =
+                findMatches(rules, MatchingVersion.V6, List.of(createScanWith("tokens", "Tarvelli, Q. Osvin")));
+
+        KnownIssue.expectFailure("rule", () -> assertThat(matches.getFirst()).isEmpty());
     }
 
     private static void assertMatch(String item, String text) {

@@ -56,6 +56,13 @@ record ParsedParty(
         }
         Set<NaiveAddressing.Initial> initials =
                 NaiveAddressing.listRemovedInitials(NaiveEscapes.unescapeText(NaiveEscapes.unfoldText(text)));
+        List<String> letters =
+                initials.stream().map(NaiveAddressing.Initial::letter).toList();
+        List<String> itemLetters =
+                itemInitials.stream().map(NaiveAddressing.Initial::letter).toList();
+        if (letters.containsAll(itemLetters) || itemLetters.containsAll(letters)) {
+            return this;
+        }
         return Collections.disjoint(
                         NaiveAddressing.listUnsharedWordEnds(initials, itemInitials),
                         NaiveAddressing.listUnsharedWordEnds(itemInitials, initials))
