@@ -56,7 +56,10 @@ final class TestServer implements AutoCloseable, Component {
 
     @Override
     public void onMessage(Peer sender, Envelope envelope, long delayNanos) {
-        inbox.add(new Received(sender, envelope.getClient()));
+        // The client pings whenever a test is slow to respond.
+        if (!envelope.getClient().hasPing()) {
+            inbox.add(new Received(sender, envelope.getClient()));
+        }
     }
 
     Backend getBackend() {
