@@ -11,6 +11,8 @@ But one row that someone adds to a program's file then lets every placeholder pa
 A tester then filled the empty cells of an export, and the absent fields of a JSON feed, with 0. An import now accepts those only if the catalog's rule has that bound.
 JSON has no escape, so a new `max_value_cents` of 0 stays valid there. A serializer that fills it fills `max_weight_g` too.
 
+That check first used the active version, so an export was refused once a colleague had deleted such a rule. It now uses the export's version, as does the check of array elements (`RulesCommandIT.acceptsAnExportedZeroBoundThatALaterVersionDeleted`).
+
 Another showed that a spreadsheet stores a typed `'0` as the text `0` with the style `quotePrefix`, so the advice failed in xlsx. The reader now restores that quote.
 
 **Tests.** `RuleWorkbookTest.readsAZeroBoundOnlyIfItWasTypedWithAQuote`, `RuleFileTest.rejectsAZeroBoundInAnExportOrJsonUnlessItsRuleHasIt`, `NewItemsTest.refusesTheUnNumberZeroBesideAnotherCondition`, `RuleFileTest.rejectsAMaxWeightOfZero…`, and `rejectsAMaxValueOfZero…`.

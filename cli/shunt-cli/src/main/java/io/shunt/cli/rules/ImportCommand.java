@@ -2,9 +2,11 @@ package io.shunt.cli.rules;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.shunt.api.ErrorCode;
 import io.shunt.api.Rule;
 import io.shunt.api.RuleChange;
 import io.shunt.api.RuleSet;
+import io.shunt.api.ShuntException;
 import io.shunt.cli.ConnectionOptions;
 import io.shunt.protocol.wire.CatalogRequest;
 import io.shunt.rulefile.RuleFile;
@@ -53,11 +55,7 @@ final class ImportCommand implements Callable<Integer> {
         }
         try (Catalog catalog = new Catalog(connection)) {
             RuleFile file = RuleFile.read(path, catalog.getScorerNames());
-            // The first version can be another cluster's export, whose items that cluster has accepted.
-            Supplier<List<Rule>> storedRules = () -> {
-                RuleSet active = catalog.getActiveOrEmptyRules();
-                return active.version() == 0 && file.digest() != null ? file.rules() : active.rules();
-            };
+            Supplier<List<Rule>> storedRules = () -> listAcceptedRules(file, catalog);
             file.checkArrayElements(storedRules);
             file.checkZeros(storedRules);
             var kind =
@@ -82,6 +80,31 @@ final class ImportCommand implements Callable<Integer> {
                     file.digest() == null || source != null ? null : rules -> reportKeptRules(file, rules));
         }
         return 0;
+    }
+
+    /** Returns the rules whose doubtful values the file may keep: those of its export's version, or else the active ones. */
+    private static List<Rule> listAcceptedRules(RuleFile file, Catalog catalog) {
+        RuleSet active = catalog.getActiveOrEmptyRules();
+        if (file.digest() == null) {
+            return active.rules();
+        }
+        // The first version can be another cluster's export, whose items that cluster has accepted.
+        if (active.version() == 0) {
+            return file.rules();
+        }
+        Long version = file.version();
+        if (version == null || version >= active.version()) {
+            return active.rules();
+        }
+        try {
+            return catalog.listRules(version);
+        } catch (ShuntException e) {
+            // A recovery has lost that version.
+            if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw e;
+            }
+            return active.rules();
+        }
     }
 
     /** Names the rules that a merge does not take from the file. The rules of sources that it omits are no surprise. */

@@ -148,6 +148,22 @@ class RulesCommandIT {
     }
 
     @Test
+    void acceptsAnExportedZeroBoundThatALaterVersionDeleted() throws IOException, InterruptedException {
+        String header = "id,action,keyword,max_value_cents\n";
+        assertSucceeds(importText(
+                header + "ban,block,ivory,\nfree,inspect,gift,'0\n",
+                "--base-version",
+                Long.toString(baseVersion),
+                "--allow-mass-delete"));
+        String export = exportRules("csv");
+        assertSucceeds(importText(export.replaceFirst("free,.*\n", ""), "--allow-mass-delete"));
+
+        assertSucceeds(importText(export.replace("ivory", "horn")));
+
+        assertThat(exportRules("csv")).contains("horn").doesNotContain("gift");
+    }
+
+    @Test
     void takesAnOlderVersionNumberForNoBase() throws IOException {
         assertSucceeds(importText(CATALOG + "urgent,block,Horn Traders,,\n"));
 
