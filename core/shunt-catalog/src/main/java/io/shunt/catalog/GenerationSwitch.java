@@ -16,7 +16,6 @@ import io.shunt.protocol.wire.CatalogMessage;
 import io.shunt.protocol.wire.CatalogPosition;
 import io.shunt.protocol.wire.ClusterState;
 import io.shunt.protocol.wire.Member;
-import io.shunt.protocol.wire.NodeRole;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -108,22 +107,7 @@ public final class GenerationSwitch {
         if (exclusionReason != null) {
             return exclusionReason;
         }
-        if (isSwitching || stateMachine.getState().isSealed()) {
-            return "starting the next catalog generation";
-        }
-        return isSoleReplicaMoved(stateMachine.getState().topology())
-                ? "the only catalog replica has moved to address=%s; run: shunt catalog recover".formatted(ownAddress)
-                : null;
-    }
-
-    /** It elects itself, but a node that adopted its topology would look for the catalog at the former address until its restart. */
-    private boolean isSoleReplicaMoved(ClusterState topology) {
-        List<Member> replicas = topology.getMembersList().stream()
-                .filter(member -> member.getRole() == NodeRole.CATALOG)
-                .toList();
-        return replicas.size() == 1
-                && replicas.getFirst().getId().equals(context.nodeId())
-                && !replicas.getFirst().getAddress().equals(ownAddress);
+        return isSwitching || stateMachine.getState().isSealed() ? "starting the next catalog generation" : null;
     }
 
     public boolean isSwitching() {
