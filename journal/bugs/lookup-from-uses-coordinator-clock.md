@@ -24,4 +24,10 @@ Statistics count by `at`, and report a gap if their span has only the other time
 
 **Limits.** An error below 100 ms plus a round trip stays. If the coordinator and most witnesses are wrong, nothing can tell. A Java client of 0.5.0 selects only by `at`, which is right unless most witnesses are wrong.
 
+**Two finds of an independent tester (a model) on that fix.**
+
+- During an upgrade, nodes of 0.5.0 sent no sample, so one upgraded node with a wrong clock was the median. They also ignore the overruled time: 28 of 40 lookups had neither record nor gap. Witnesses now overrule a clock only from cluster version 7.
+- **Open:** statistics skip each file whose rows are all over 5 minutes before `from`. If the scanner and the group's intake nodes are that far behind, the record is in such a file.
+  Without the skip, statistics of the last hour would read a summary for each table of the whole retention. That was not built or timed.
+
 **Test.** `RecordTimeTest`.

@@ -73,6 +73,7 @@ final class RunRegistration {
                 .map(Member::getId)
                 .toList();
         clusterState = topology.getState();
+        run.getClock().setClusterState(clusterState);
         // Records stay unreplicated above all while the intake nodes are down, but a verdict needs a join worker.
         List<String> newWitnessIds = Stream.of(
                         catalogIds.stream(),

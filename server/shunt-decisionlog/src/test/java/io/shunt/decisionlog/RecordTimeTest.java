@@ -7,7 +7,9 @@ import io.shunt.api.RuleMatcher.Match;
 import io.shunt.api.RuleStatistics;
 import io.shunt.api.Scan;
 import io.shunt.api.Verdict;
+import io.shunt.protocol.ProtocolVersions;
 import io.shunt.query.execution.result.Decisions.QueryType;
+import io.shunt.testkit.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -81,6 +83,41 @@ class RecordTimeTest {
             assertThat(cluster.getStatistics(null, null))
                     .isEqualTo(new RuleStatistics(Map.of("ban", 1L), Map.of(), false, List.of()));
         }
+    }
+
+    @Test
+    void noWitnessOverrulesAClockBeforeTheFinalization() {
+        cluster.publishTopology(cluster.topology.getState().toBuilder()
+                .setEpoch(cluster.topology.getEpoch() + 1)
+                .setClusterVersion(ProtocolVersions.RELEASE.minVersion()));
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.stepWitnessClock(id, -90_000));
+        IntStream.range(0, 3).forEach(index -> cluster.stepIntakeClock(index, -90_000));
+        cluster.startCoordinator();
+        Instant time = recordBan();
+
+        assertThat(cluster.findParcel("P").decisions().getFirst().at()).isEqualTo(time);
+    }
+
+    /** See journal/bugs/lookup-from-uses-coordinator-clock.md. */
+    @Test
+    void statisticsCoverAScanWhoseScannerAndGroupAreFarBehind() {
+        // Only the scanner and the intake nodes keep the test's time.
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.stepWitnessClock(id, 600_000));
+        cluster.clockOffsetMillis = 600_000;
+        cluster.startCoordinator();
+        cluster.runFor(Duration.ofSeconds(12));
+        Instant time = cluster.getTime().plusSeconds(600);
+        Scan scan = cluster.createScan(0, "P");
+        assertThat(cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(scan), BANNED)))
+                .isTrue();
+        cluster.runFor(Duration.ofSeconds(2));
+        RuleStatistics statistics = cluster.getStatistics(time, null);
+
+        KnownIssue.expectFailure(
+                "count",
+                () -> assertThat(statistics)
+                        .as("a count or a gap")
+                        .isNotEqualTo(new RuleStatistics(Map.of(), Map.of(), false, List.of())));
     }
 
     @Test

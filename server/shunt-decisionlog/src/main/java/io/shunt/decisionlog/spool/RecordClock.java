@@ -3,7 +3,9 @@ package io.shunt.decisionlog.spool;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shunt.protocol.FeatureGate;
 import io.shunt.protocol.runtime.EventLoop;
+import io.shunt.protocol.wire.ClusterState;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,12 @@ public final class RecordClock {
 
     private final Map<String, Sample> sampleByWitnessId = new HashMap<>();
     private volatile @Nullable Median median;
+    private volatile boolean allowsOverruling;
+
+    /** Nodes of 0.5.0 send no sample and read no overruled time, so beside them one wrong witness could hide a record. */
+    public void setClusterState(ClusterState state) {
+        allowsOverruling = FeatureGate.V0_6.isOpen(state);
+    }
 
     /** A witness's clock showed {@code wallTimeMillis} between the monotonic times {@code sentNanos} and {@code receivedNanos}. */
     public void addSample(String witnessId, long wallTimeMillis, long sentNanos, long receivedNanos) {
@@ -67,7 +75,7 @@ public final class RecordClock {
         long ownMillis = loop.wallTimeMillis();
         long monotonicMillis = NANOSECONDS.toMillis(loop.nanoTime());
         long ownOffsetMillis = ownMillis - monotonicMillis;
-        Median offsets = median;
+        Median offsets = allowsOverruling ? median : null;
         if (offsets != null && ownOffsetMillis < offsets.lower().minMillis() - TOLERANCE_MILLIS) {
             return new Time(monotonicMillis + offsets.lower().maxMillis(), ownMillis);
         }
