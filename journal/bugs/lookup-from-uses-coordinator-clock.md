@@ -27,7 +27,8 @@ Statistics count by `at`, and report a gap if their span has only the other time
 **Two finds of an independent tester (a model) on that fix.**
 
 - During an upgrade, nodes of 0.5.0 sent no sample, so one upgraded node with a wrong clock was the median. They also ignore the overruled time: 28 of 40 lookups had neither record nor gap. Witnesses now overrule a clock only from cluster version 7.
-- **Open:** statistics skip each file whose rows are all over 5 minutes before `from`. If the scanner and the group's intake nodes are that far behind, the record is in such a file.
-  Without the skip, statistics of the last hour would read a summary for each table of the whole retention. That was not built or timed.
+- Statistics skipped each file whose rows are all over 5 minutes before `from`. If the scanner and the group's intake nodes are that far behind, the record is in such a file.
+  The margin is now 26 hours, which covers any wrong time zone, and costs up to a day's summaries for each query. That was not timed.
+  **A larger error is open.** Without any skip, statistics of the last hour would read the summaries of the whole retention.
 
 **Test.** `RecordTimeTest`.

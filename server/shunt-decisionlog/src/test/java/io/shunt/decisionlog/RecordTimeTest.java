@@ -98,20 +98,17 @@ class RecordTimeTest {
         assertThat(cluster.findParcel("P").decisions().getFirst().at()).isEqualTo(time);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {10, 14 * 60})
+    void statisticsCountAScanWhoseScannerAndGroupAreBehind(long lagMinutes) {
+        assertThat(getStatisticsOfLaggingScan(Duration.ofMinutes(lagMinutes)))
+                .isEqualTo(new RuleStatistics(Map.of("ban", 1L), Map.of(), false, List.of()));
+    }
+
     /** See journal/bugs/lookup-from-uses-coordinator-clock.md. */
     @Test
-    void statisticsCoverAScanWhoseScannerAndGroupAreFarBehind() {
-        // Only the scanner and the intake nodes keep the test's time.
-        TestCluster.WITNESS_IDS.forEach(id -> cluster.stepWitnessClock(id, 600_000));
-        cluster.clockOffsetMillis = 600_000;
-        cluster.startCoordinator();
-        cluster.runFor(Duration.ofSeconds(12));
-        Instant time = cluster.getTime().plusSeconds(600);
-        Scan scan = cluster.createScan(0, "P");
-        assertThat(cluster.tryRecord(cluster.createDecisions(QueryType.SCREEN, List.of(scan), BANNED)))
-                .isTrue();
-        cluster.runFor(Duration.ofSeconds(2));
-        RuleStatistics statistics = cluster.getStatistics(time, null);
+    void statisticsCoverAScanWhoseScannerAndGroupAreDaysBehind() {
+        RuleStatistics statistics = getStatisticsOfLaggingScan(Duration.ofDays(2));
 
         KnownIssue.expectFailure(
                 "count",
@@ -135,6 +132,17 @@ class RecordTimeTest {
 
         assertThat(cluster.getStatistics(time, time.plusSeconds(1)).gaps())
                 .anyMatch(gap -> gap.reason().contains("spool"));
+    }
+
+    private RuleStatistics getStatisticsOfLaggingScan(Duration lag) {
+        // Only the scanner and the intake nodes keep the test's time.
+        TestCluster.WITNESS_IDS.forEach(id -> cluster.stepWitnessClock(id, lag.toMillis()));
+        cluster.clockOffsetMillis = lag.toMillis();
+        cluster.startCoordinator();
+        cluster.runFor(Duration.ofSeconds(12));
+        Instant time = recordBan().plus(lag);
+        cluster.runFor(Duration.ofSeconds(2));
+        return cluster.getStatistics(time, null);
     }
 
     /** Returns the true time of the record. */

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the scans of each rule in one group's records. It reads one file in a step, or a part of a table that has no hits in its summary. */
 final class StatisticsRead implements HistoryReader.Read {
-    /** A row's feed time can precede the time of its records by the error of a coordinator's clock. */
-    private static final long CLOCK_MARGIN_MINUTES = 5;
+    /** A row's feed time can precede the time of its records by the error of its group's clocks. This covers any wrong time zone. */
+    private static final long CLOCK_MARGIN_MINUTES = 26 * 60;
 
     private static final int MAX_COUNTED_KEY_COUNT = 1 << 20;
     private static final int MAX_PAGE_KEY_COUNT = 1 << 16;
