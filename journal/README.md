@@ -118,6 +118,7 @@ The journal records how Shunt came to be as it is, including the options that fa
 - [Reuse of scores and verdicts across queries](decisions/result-reuse.md)
 - [The peak load on real machines](decisions/fleet-peak.md)
 - [The figures of release 0.5.0](decisions/release-0.5-figures.md)
+- [The figures of release 0.6.0](decisions/release-0.6-figures.md)
 - [Slowed coordinators and refused parts](decisions/slow-coordinators.md)
 - [Rebasing a running query onto a newer version](decisions/version-rebase.md)
 - [Names and codes as people write them](decisions/wider-matching.md)

@@ -59,7 +59,7 @@ and the copies keep the task managers full. The smaller budget is meant to end t
 ## With the same CPU
 
 Each system had 4.2 cores under `cgroup` limits, for 15 s of `screens-only` with seed 11, no faults and one rule change. Shunt had three rule workers of 0.75 cores, four intake nodes of 0.3, a coordinator of 0.6 and
-a catalog replica of 0.15. Flink had four task managers of one core, and a job manager of 0.2. [performance.md](../../docs/performance.md#peers) has the runs.
+a catalog replica of 0.15. Flink had four task managers of one core, and a job manager of 0.2. [The figures of 0.5.0](release-0.5-figures.md#peers) have the runs.
 
 Flink's highest rate without a miss was between 6,400 and 7,100 scans/s, and Shunt's between 4,400 and 5,000. **Flink wins by about 1.4 times.** Any of its cores can run any stage, and it has no writes, pins or coordinator.
 With no engine at all, Shunt's rule workers could join only 5,600 scans/s here.

@@ -113,7 +113,7 @@ SHUNT_NODE_JAVA_OPTS='-Xmn160m -Xms480m' SHUNT_PEER_TUNING=coordinator_batch_ms=
   bin/peer-bench --workload workloads/engine-overhead.json --set scans.rate_per_s=120000 --report peer.json
 ```
 
-[docs/performance.md](../../docs/performance.md) has the comparison with Shunt.
+[The figures of 0.5.0](release-0.5-figures.md#peers) have the comparison with Shunt.
 
 ## Shedding at the coordinators, and scorers that block
 

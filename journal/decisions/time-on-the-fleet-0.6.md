@@ -102,10 +102,11 @@ The reports of the runs in this section were not kept, so only these totals rema
 | | 933 | 0, 32 ms | |
 
 So `rack-stampede` and `screens-only` were worse in all three pairs. `stalling-machines` follows the stolen time more than the commit.
+[Two causes](../bugs/slower-near-cpu-limits.md) have since been removed, and [the release's figures](release-0.6-figures.md) repeat the first two.
 
 ## What stands in the way
 
-Each change's gain by itself is in its own entry, mostly simulated: [batches](spare-time-batching.md), [pins](direct-pins.md), [reads](sweep-latency.md), [parts](late-parts.md), [hedges](hedge-admission.md), [overload](screens-first.md), [bursts](return-bursts.md), [time slices](time-slices.md) and [messages](message-cost.md).
+Each change's gain by itself is in its own entry, mostly simulated: [batches](spare-time-batching.md), [pins](direct-pins.md), [reads](sweep-latency.md), [parts](late-parts.md), [hedges](hedge-admission.md), [overload](screens-first.md), [bursts](return-bursts.md), [slow start](coordinator-slow-start.md), [time slices](time-slices.md) and [messages](message-cost.md).
 
 | Target | Obstacle | Measurement | Untried |
 | --- | --- | --- | --- |
@@ -114,5 +115,9 @@ Each change's gain by itself is in its own entry, mostly simulated: [batches](sp
 | Screens at 16 and 50 ms | A stalled home or caller, until the hedge | The slowest 1% spend 65 of 107 ms outside the coordinator that answers, whose own p99 is 47 | An earlier hedge on an idle fleet |
 | Screens first | At 240,000 the second draw could not carry the screens alone: all sweeps were refused, and 6.3% still missed. On the better draw, three quarters of the misses fell in the second of the step | Threads wait for a core as long as they run | Refusing screens that will time out; a throttle that reacts to the arrival rate |
 | Sweeps at a peak that is barely too high | Refusals go further than the screens may need | 73 to 91% refused at 160,000, with a screen p50 of 44 ms | A higher limit for the delay |
+| No miss with 150 coordinators of half a core | Not found. The run's report was not kept | 0.048% of the screens and 0.13% of the sweeps | A repeat with traces |
+| 50 screens and 2 sweeps at the kill of coordinators | [In the simulator,](hedge-admission.md#what-stands-in-the-way) a substitute that takes a whole group becomes full, and passes both groups on. The real runs were not traced | 1,080 to 1,747 screens and 160 to 169 sweeps. The return misses none | Dividing a dead home's stations among several substitutes |
+| The loss and return of a zone | Pins and refusals while the zone falls silent and its groups are repaired. Its return costs [about 3,000 CPU seconds](return-bursts.md#what-stands-in-the-way) on machines that serve queries | The spans [above](#the-loss-of-a-zone), of which the last has no known cause | A profile of each span |
+| An upgrade at the standard rates | Not measured for this release | 0.5.0 missed 0.13% and 0.28% | A run of `upgrade` |
 | The start of load | Not found at 160,000. The [progress reports](return-bursts.md) were one cause, but not the only one | 103,204 failures in 5 s | A profile of those seconds |
 | 450 µs for each scan | The number of exchanges, which short batches raise on purpose | 1,940 µs at 40,000 scans/s | Writing with every second pin round, at about 3 ms |
