@@ -11,6 +11,9 @@
 | `QueryCommandsIT` | Screens through a new gateway | It waits for readiness. The unconfirmed screen has 4 s instead of 2 s, so its answer has a margin of 400 ms |
 | `ScorersIT` | A screen that must fail, until every worker was broken | It still needs several screens, but each must fail as expected |
 
+An independent tester (a model) judged these stricter, except two. `HttpContractIT` passed a server that always names itself, so `HttpServerTest` now checks the header.
+`ConsoleFaultIT` no longer checks the 503 at 150 ms over HTTP.
+
 Tests still poll for a state that arrives by itself, such as readiness, a token's expiry or the scan that a restarted gateway resends.
 
 ## Excuses of the checkers

@@ -618,6 +618,17 @@ class HttpServerTest {
     }
 
     @Test
+    void namesTheHomeOfAScreensStation() throws Exception {
+        Response.Builder result = createResult(1);
+        result.getResultBuilder().setStored(true);
+
+        RawConnection connection = start(TestServer.LIMITS).send(formatPost("/v1/screen", STORE_BODY));
+        server.respond(result);
+
+        assertThat(connection.readResponse().headers()).containsEntry("Shunt-Home", "http://home-of-intake-0");
+    }
+
+    @Test
     void takesTheIdempotencyKeyOfARuleChangeFromItsHeader() throws Exception {
         start(TestServer.LIMITS)
                 .send(formatPostHead("/v1/rules/changes", "Idempotency-Key: call-1\r\nContent-Length: 2") + "{}");

@@ -50,6 +50,7 @@ final class TestServer implements AutoCloseable, Component {
 
     TestServer(HttpLimits limits, TlsFiles tls) throws IOException {
         setTokens(TOKEN);
+        backend.setHomeFinder(station -> "http://home-of-" + station);
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, backend, metrics, limits);
     }
