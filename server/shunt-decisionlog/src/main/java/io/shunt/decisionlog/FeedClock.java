@@ -96,7 +96,12 @@ public final class FeedClock implements Component {
         // The steady clock is excluded, because it keeps an error from this process's start until the next one.
         long latestWallNanos = Math.max(MILLISECONDS.toNanos(loop.wallTimeMillis()), groupNanos);
         boolean isValid = feedClocks[quorum - 1] <= latestWallNanos + FeedHorizon.MAX_CLOCK_LEAD_NANOS;
-        return isValid ? Math.max(presentNanos, feedClocks[quorum - 1]) : presentNanos;
+        if (isValid) {
+            return Math.max(presentNanos, feedClocks[quorum - 1]);
+        }
+        // Only a time near a replica's wall clock resets its feed clock, and steady clocks can put presentNanos beyond
+        // that.
+        return presentNanos > earliestGroupNanos + FeedHorizon.MAX_LEAD_NANOS ? earliestGroupNanos : presentNanos;
     }
 
     /** Returns the earlier of the own wall time and that which a write quorum of the group has reached. */

@@ -74,6 +74,12 @@ class RandomFaultRunTest {
         assertThat(RandomFaultRun.run(seed).failures()).isEmpty();
     }
 
+    /** See journal/bugs/steady-clocks-block-feed-reset.md. */
+    @Test
+    void confirmsRecordsAfterNodesHaveStartedOnWrongClocks() {
+        assertThat(RandomFaultRun.run(530009330).failures()).isEmpty();
+    }
+
     /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
     @Test
     void answersFeasibleSweepsThatFillALoneWorker() {
