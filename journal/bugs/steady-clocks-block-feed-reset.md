@@ -6,6 +6,8 @@
 `FeedClock` saw that the feed clocks were too far ahead, and sent the time that a write quorum had reached, which was 3,353 s ahead. The replica with the right time refused it as too early, and two others as too late.
 A replica resets its feed clock only for a time within 5 minutes of its wall clock, so nothing changed until a restart.
 
-**Fix.** While the feed clocks are invalid, a time that is too far ahead for a reset is replaced by that of the quorum's wall clocks.
+**Fix.** While the feed clocks are invalid, a time that is too far ahead for a reset is replaced by the writer's wall time, within the range that the quorum has reported.
+
+The first fix took the quorum's earliest time instead. Seed 540001089, one of 1,300 further ones, failed on it, because steady clocks can also be behind.
 
 **Test.** `RandomFaultRunTest.confirmsRecordsAfterNodesHaveStartedOnWrongClocks`, which fails without the fix. It was not shown on real processes.

@@ -101,7 +101,9 @@ public final class FeedClock implements Component {
         }
         // Only a time near a replica's wall clock resets its feed clock, and steady clocks can put presentNanos beyond
         // that.
-        return presentNanos > earliestGroupNanos + FeedHorizon.MAX_LEAD_NANOS ? earliestGroupNanos : presentNanos;
+        long wallNanos =
+                Math.max(earliestGroupNanos, Math.min(MILLISECONDS.toNanos(loop.wallTimeMillis()), groupNanos));
+        return presentNanos > wallNanos + FeedHorizon.MAX_LEAD_NANOS ? wallNanos : presentNanos;
     }
 
     /** Returns the earlier of the own wall time and that which a write quorum of the group has reached. */

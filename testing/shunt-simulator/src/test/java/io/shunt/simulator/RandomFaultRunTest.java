@@ -75,9 +75,10 @@ class RandomFaultRunTest {
     }
 
     /** See journal/bugs/steady-clocks-block-feed-reset.md. */
-    @Test
-    void confirmsRecordsAfterNodesHaveStartedOnWrongClocks() {
-        assertThat(RandomFaultRun.run(530009330).failures()).isEmpty();
+    @ParameterizedTest
+    @ValueSource(longs = {530009330, 540001089})
+    void confirmsRecordsAfterNodesHaveStartedOnWrongClocks(long seed) {
+        assertThat(RandomFaultRun.run(seed).failures()).isEmpty();
     }
 
     /** Known issue under the {@code hedge} baseline. See journal/bugs/feasible-sweeps-shed.md. */
